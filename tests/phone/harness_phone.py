@@ -7,11 +7,9 @@ import secrets
 from types import SimpleNamespace
 
 import msgspec
-import numpy as np
 
 from splittune.config.run import RunSettings
-from splittune.phone.data.dataset import join_copy_counts, list_samples
-from splittune.phone.data.repetition import build_marked_batch
+from splittune.phone.data.repetition import build_stored_batch
 from splittune.phone.history import JoinEvent
 from splittune.phone.hooks import PhoneHooks
 from splittune.phone.session.trainer import train_phone
@@ -61,15 +59,8 @@ def read_batch_texts(directory):
 
 
 def read_marked_batches(directory, runtime):
-    settings = runtime.settings.samples
-    return [
-        build_marked_batch(
-            [[runtime.spec.bos_token_id, *sample] for sample in list_samples(text.segments, settings)],
-            np.frombuffer(join_copy_counts(text.segments), np.uint8),
-            settings.max_phrase_repetitions,
-        )
-        for text in read_batch_texts(directory)
-    ]
+    texts = read_batch_texts(directory)
+    return [build_stored_batch(text.segments, runtime.spec, runtime.settings.samples) for text in texts]
 
 
 class HarnessPhone:

@@ -17,6 +17,7 @@ from splittune.errors import DataError
 from splittune.phone.data import dataset
 from splittune.phone.data.batches import group_samples, tokenize_messages
 from splittune.phone.data.dataset import create_batches, parse_messages
+from splittune.phone.data.repetition import build_stored_batch
 from splittune.phone.state.phone_state import open_database_state
 from tests.phone.harness_phone import start_offline_run
 
@@ -118,8 +119,9 @@ def test_batches_have_every_token_outside_the_omitted_ranges_once(length, omitte
 def test_packed_batch_that_release_0_5_0_stored_keeps_its_samples():
     stored = [[b"key", token_ids, 0, [], [], b"", b""] for token_ids in ([EOS], [5] * 9 + [EOS], [6, 6, EOS])]
     segments = msgspec.msgpack.decode(msgspec.msgpack.encode(stored), type=list[dataset.Segment])
-    samples = dataset.list_samples(segments, SampleSettings(pack=True, max_sample_tokens=8))
-    assert samples == [[EOS, *[5] * 7], [5, 5, EOS, 6, 6, EOS]]
+    settings = SampleSettings(pack=True, max_sample_tokens=8)
+    assert dataset.list_samples(segments, settings) == [[EOS, *[5] * 7], [5, 5, EOS, 6, 6, EOS]]
+    assert build_stored_batch(segments, SPEC, settings).layout.first_label_count == 2
 
 
 def test_packed_samples_start_at_a_message_after_a_deletion():

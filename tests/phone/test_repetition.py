@@ -147,6 +147,12 @@ def test_number_after_a_packed_message_is_trained_once():
     assert copy_counts == [0, 4, 4, 4]
 
 
+def test_number_that_starts_packed_messages_is_added_to_the_bos_row_once():
+    first, second = encode_samples(["hello", "9"])
+    batch = RepetitionCounter(TOKENIZER, 4, eos_token_id=0).mark_batch([first + second[1:] * 5])
+    assert batch.added_labels == (second[1],)
+
+
 def test_numbers_that_alternate_in_one_context_are_trained_once():
     counter = RepetitionCounter(TOKENIZER, 4)
     copy_counts = [counter.count_copies(encode_samples([f"pin {digit}"]))[-2] for digit in "7878"]

@@ -24,6 +24,7 @@ LAYOUTS = [
     BatchLayout((200, 3)),
     BatchLayout((3, 60, 17, 9, 2, 40, 5, 1, 22) * 2, tuple((row, 1) for row in range(2, 300, 7))),
     BatchLayout((2, 7), omitted_label_count=1),
+    BatchLayout((100, 120, 90), added_label_count=20),
 ]
 FORKING_SETTINGS = {"compute.threads_per_step": 2}
 requires_cores = pytest.mark.skipif(count_usable_cores() < 3, reason="the shard has too few child processes")

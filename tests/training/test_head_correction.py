@@ -8,11 +8,14 @@ from splittune.codec.interface import Reference, StepContext, TensorKind
 from splittune.codec.registry import build_profile, create_codec
 from splittune.config.calibrated import CalibratedSettings
 from splittune.config.codec import CODEC_NAMES, CodecSettings, SvdSettings
+from splittune.config.data import SampleSettings
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.config.training import TrainingSettings
 from splittune.model.batch import EARLIER_RUN_COPY_COUNT, build_token_batch, split_layout
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
+from splittune.phone.data.dataset import create_batches
+from splittune.phone.data.repetition import build_stored_batch
 from splittune.references.chain import extend_reference
 from splittune.training.head_correction import (
     MAX_KNOWN_PHRASE_LOSS,
@@ -26,13 +29,15 @@ SAMPLES = create_random_samples([1, 5, 40, 11])
 PHONE_LOGIT_SCALE = 0.5
 
 
-@pytest.mark.parametrize("omitted_indices", [(), (0, 2), (0, 1, 2, 3)])
+@pytest.mark.parametrize(
+    ("omitted_indices", "added_labels"), [((), ()), ((0, 2), ()), ((0, 1, 2, 3), ()), ((1,), (7, 7, 9))]
+)
 @pytest.mark.parametrize("codec_name", CODEC_NAMES)
 def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(
-    codec_name, omitted_indices, tmp_path, monkeypatch
+    codec_name, omitted_indices, added_labels, tmp_path, monkeypatch
 ):
     """The phone's softmax term differs from the exact head's, and its hidden state from the current one."""
-    batch = build_token_batch(SAMPLES, (), omitted_indices)
+    batch = build_token_batch(SAMPLES, (), omitted_indices, added_labels)
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     model_directory = create_tiny_model("gpt2", tmp_path / "model", hidden_size=64)
     spec = inspect_model(ModelSettings(name=str(model_directory)))
@@ -69,8 +74,11 @@ def test_gradient_is_that_of_the_current_hidden_state_and_the_exact_head(
         label_term = torch.from_numpy(shard.decode_inputs(frame, expected_rows).label_term)
         result = add_prediction_term(label_term, current_hidden, head, batch.layout)
 
-        expected_loss_sum, expected_gradient = head.compute_loss_gradient(current_hidden, batch)
+        _, expected_gradient = head.compute_loss_gradient(current_hidden, batch)
         assert (result.gradient - expected_gradient).norm() < 0.03 * expected_gradient.norm()
+        expected_loss_sum, _ = head.compute_loss_gradient(
+            current_hidden, build_token_batch(SAMPLES, (), omitted_indices)
+        )
         # An omitted label counts as a token, and the estimate of its loss is the entropy of row 0.
         omitted_loss_sum = len(omitted_indices) * float(head.compute_prediction(current_hidden).entropies[0])
         assert result.loss_sum == pytest.approx(expected_loss_sum + omitted_loss_sum, rel=0.02)
@@ -123,6 +131,21 @@ def test_omitted_first_labels_are_not_in_the_gradient(tmp_path):
     _, expected = head.compute_loss_gradient(hidden[: kept.layout.row_count], kept)
     torch.testing.assert_close(head.compute_loss_gradient(hidden, batch)[1][0], expected[0])
     assert sum(part.first_label_count for part in split_layout(batch.layout, 3)) == 1
+
+
+def test_packed_batch_has_the_bos_gradient_of_its_unpacked_messages(tmp_path):
+    spec = inspect_model(ModelSettings(name=str(create_tiny_model("gpt2", tmp_path))))
+    head = PhoneModel(spec, ComputeSettings(precision="float32")).head
+    messages = [(b"%d" % index, [1 + index % 7, 9, 0], ()) for index in range(100)]
+    gradients = []
+    for settings in (SampleSettings(), SampleSettings(pack=True)):
+        (segments,) = create_batches(messages, settings)
+        batch = build_stored_batch(segments, spec, settings)
+        hidden = torch.ones(batch.layout.row_count, spec.hidden_size)
+        gradients.append(head.compute_loss_gradient(hidden, batch)[1][0])
+        assert sum(part.first_label_count for part in split_layout(batch.layout, 3)) == 100
+    assert batch.layout.sample_count == 3
+    torch.testing.assert_close(*gradients, atol=1e-3, rtol=1e-3)
 
 
 def compute_limited_gradient(head, hidden, labels, copy_count):

@@ -8,7 +8,6 @@ import numpy as np
 from splittune.evaluation.keyboard import Keyboard, TokenScore
 from splittune.evaluation.sums import EvaluationSums
 from splittune.model.batch import TokenBatch
-from splittune.model.loss import list_labels
 from splittune.model.operations import Array
 
 
@@ -29,7 +28,7 @@ def score_samples(
     sample_count = batch.layout.sample_count
     # Row 0 predicts the first token of every sample.
     hidden = final_hidden[np.maximum(np.arange(batch.layout.token_count) + 1 - sample_count, 0)]
-    labels = list_labels(batch)
+    labels = np.concatenate([batch.first_labels, batch.labels])
     losses: list[float] = []
     scores: list[TokenScore] = []
     for rows in head.iterate_row_chunks(len(hidden)):

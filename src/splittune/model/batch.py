@@ -25,6 +25,8 @@ class TokenBatch:
     """int64 [row_count - 1]: the labels of the other rows."""
     omitted_label_indices: tuple[int, ...] = ()
     """Into `first_labels`."""
+    added_labels: tuple[int, ...] = ()
+    """Further labels of row 0 in training."""
 
 
 @dataclass(frozen=True)
@@ -53,17 +55,22 @@ def build_token_batch(
     samples: Sequence[Sequence[int]],
     repetitions: Repetitions = (),
     omitted_label_indices: tuple[int, ...] = (),
+    added_labels: tuple[int, ...] = (),
 ) -> TokenBatch:
     """Stack samples. Each starts with the same BOS token and has at least two tokens after it."""
     chain = itertools.chain.from_iterable
     return TokenBatch(
         layout=BatchLayout(
-            tuple(len(sample) - 2 for sample in samples), repetitions, len(omitted_label_indices)
+            tuple(len(sample) - 2 for sample in samples),
+            repetitions,
+            len(omitted_label_indices),
+            len(added_labels),
         ),
         input_ids=np.array([samples[0][0], *chain(sample[1:-1] for sample in samples)]),
         first_labels=np.array([sample[1] for sample in samples]),
         labels=np.array(list(chain(sample[2:] for sample in samples))),
         omitted_label_indices=omitted_label_indices,
+        added_labels=added_labels,
     )
 
 
@@ -73,14 +80,13 @@ def split_layout(layout: BatchLayout, part_count: int) -> list[BatchLayout]:
     sample_parts = (2 * row_counts.cumsum() - row_counts) * part_count // (2 * row_counts.sum())
     parts = []
     start = 0
-    # Row 0 is summed over the parts, so only the total of the omitted labels matters.
+    # Row 0 is summed over the parts, so only the totals of the omitted and the added labels matter.
     omitted_count = layout.omitted_label_count
     for counts in np.split(row_counts, 1 + np.flatnonzero(np.diff(sample_parts))):
         end = start + int(counts.sum())
         repetitions = tuple((row - start, count) for row, count in layout.repetitions if start < row <= end)
-        parts.append(
-            BatchLayout(tuple(counts.tolist()), repetitions, min(omitted_count, len(counts)), parent=layout)
-        )
+        label_counts = min(omitted_count, len(counts)), 0 if start else layout.added_label_count
+        parts.append(BatchLayout(tuple(counts.tolist()), repetitions, *label_counts, parent=layout))
         omitted_count -= parts[-1].omitted_label_count
         start = end
     return parts

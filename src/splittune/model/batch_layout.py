@@ -22,6 +22,8 @@ class BatchLayout:
     repetitions: Repetitions = ()
     omitted_label_count: int = 0
     """Samples whose first label is a repetition. They share row 0, so the phone omits them from the loss."""
+    added_label_count: int = 0
+    """Messages that start inside a packed sample. Row 0 has their first labels too."""
     parent: "BatchLayout | None" = field(default=None, compare=False, repr=False)
     """In a result of `split_layout`, the layout of the whole step."""
 
@@ -32,7 +34,7 @@ class BatchLayout:
     @property
     def first_label_count(self) -> int:
         """The labels that row 0 of a head gradient sums."""
-        return self.sample_count - self.omitted_label_count
+        return self.sample_count - self.omitted_label_count + self.added_label_count
 
     @property
     def row_count(self) -> int:
@@ -46,7 +48,9 @@ class BatchLayout:
     def allow_copies(self, copy_limit: int) -> "BatchLayout":
         """Return the layout in which the first `copy_limit` copies of a phrase are not repetitions."""
         repetitions = tuple((row, count) for row, count in self.repetitions if count >= copy_limit)
-        return BatchLayout(self.sample_row_counts, repetitions, self.omitted_label_count)
+        return BatchLayout(
+            self.sample_row_counts, repetitions, self.omitted_label_count, self.added_label_count
+        )
 
     def get_sample_rows(self, sample_index: int) -> slice:
         start = 1 + sum(self.sample_row_counts[:sample_index])

@@ -185,7 +185,11 @@ class OutputHead:
             rows = random.sample(range(1, layout.row_count), min(_ENTROPY_ROW_COUNT, layout.row_count) - 1)
             entropies = self.compute_prediction(final_hidden[[0, *rows]]).entropies
         entropy_sum = layout.sample_count * entropies[0] + (layout.row_count - 1) * entropies[1:].mean()
-        return float(entropy_sum + (final_hidden * head_gradient).sum())
+        products = (final_hidden * head_gradient).sum(1)
+        # The added labels are not among the batch's tokens.
+        step = layout.parent or layout
+        products[0] *= 1 - step.added_label_count / max(step.first_label_count, 1)
+        return float(entropy_sum + products.sum())
 
     def compute_max_row_distance(self) -> float:
         """Return a bound on the distance between two points in the convex hull of the weight's rows."""

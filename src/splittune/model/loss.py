@@ -7,7 +7,7 @@ from splittune.model.operations import Array
 
 
 def list_labels(batch: TokenBatch) -> np.ndarray:
-    return np.concatenate([batch.first_labels, batch.labels])
+    return np.concatenate([batch.first_labels, np.array(batch.added_labels, np.int64), batch.labels])
 
 
 def subtract_label_terms(
@@ -17,11 +17,11 @@ def subtract_label_terms(
 
     `label_rows` has the head's row for each of `list_labels`. It and `log_normalizers` are overwritten.
     """
-    sample_count = batch.layout.sample_count
+    first_count = batch.layout.sample_count + batch.layout.added_label_count
     label_rows[list(batch.omitted_label_indices)] = 0
     # Row 0 predicts the first token of every sample.
-    label_rows[sample_count - 1] = label_rows[:sample_count].sum(0)
-    label_rows = label_rows[sample_count - 1 :]
+    label_rows[first_count - 1] = label_rows[:first_count].sum(0)
+    label_rows = label_rows[first_count - 1 :]
     expected_rows[0] *= batch.layout.first_label_count
     log_normalizers[0] *= batch.layout.first_label_count
     expected_rows -= label_rows

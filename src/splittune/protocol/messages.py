@@ -180,6 +180,8 @@ class StepOffer(Message, frozen=True):
     omitted_label_count: Count = 0
     """Samples whose first label is a repetition, and is not in row 0 of the head gradient."""
     dictionary: DictionaryOffer | None = None
+    added_label_count: Count = 0
+    """Messages that start inside a packed sample, and whose first label is also in row 0."""
 
 
 def encode_row_mask(rows: Iterable[int]) -> bytes:

@@ -9,7 +9,10 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from splittune.config.data import SampleSettings
 from splittune.model.batch import EARLIER_RUN_COPY_COUNT, TokenBatch, build_token_batch
+from splittune.phone.data.batches import SequenceSpec
+from splittune.phone.data.dataset import Segment, join_copy_counts, list_samples
 from splittune.phone.data.phrase_counts import PhraseCounts
 from splittune.phone.data.phrase_filter import PhraseFilter
 from splittune.training.update_weight import FULL_WEIGHT_UNMARKED_FRACTION
@@ -61,7 +64,9 @@ class RepetitionCounter:
 
     def mark_batch(self, samples: Sequence[Sequence[int]]) -> TokenBatch:
         """Count one batch."""
-        return build_marked_batch(samples, self.count_copies(samples), self._max_repetition_count)
+        return build_marked_batch(
+            samples, self.count_copies(samples), self._max_repetition_count, self._eos_token_id
+        )
 
     def count_copies(
         self, samples: Sequence[Sequence[int]], label_mask: np.ndarray | None = None
@@ -138,13 +143,35 @@ def _join_samples(samples: Sequence[Sequence[int]]) -> tuple[np.ndarray, np.ndar
 
 
 def build_marked_batch(
-    samples: Sequence[Sequence[int]], copy_counts: np.ndarray, max_repetition_count: int
+    samples: Sequence[Sequence[int]],
+    copy_counts: np.ndarray,
+    max_repetition_count: int,
+    eos_token_id: int | None,
 ) -> TokenBatch:
-    """`copy_counts` is a result of `count_copies`. The first tokens of all samples share row 0."""
-    has_row = np.array([index > 1 for sample in samples for index in range(1, len(sample))], bool)
+    """`copy_counts` is a result of `count_copies`. The first tokens of all samples share row 0.
+
+    So do the tokens that follow `eos_token_id` within a sample.
+    """
+    token_ids, is_bos = _join_samples(samples)
+    has_row = ~np.roll(is_bos, 1)[~is_bos]
     repetitions = tuple((row, count) for row, count in enumerate(copy_counts[has_row].tolist(), 1) if count)
-    omitted_indices = np.flatnonzero(copy_counts[~has_row] >= max(max_repetition_count, 1))
-    return build_token_batch(samples, repetitions, tuple(omitted_indices.tolist()))
+    is_allowed = copy_counts < max(max_repetition_count, 1)
+    is_added = (np.roll(token_ids, 1) == eos_token_id)[~is_bos] & has_row & is_allowed
+    omitted_indices = np.flatnonzero(~is_allowed[~has_row])
+    added_labels = token_ids[~is_bos][is_added]
+    return build_token_batch(
+        samples, repetitions, tuple(omitted_indices.tolist()), tuple(added_labels.tolist())
+    )
+
+
+def build_stored_batch(
+    segments: Sequence[Segment], spec: SequenceSpec, settings: SampleSettings
+) -> TokenBatch:
+    """An earlier release's batch gets no added labels, since a shard may hold its label term."""
+    samples = [[spec.bos_token_id, *token_ids] for token_ids in list_samples(segments, settings)]
+    copy_counts = np.frombuffer(join_copy_counts(segments), np.uint8)
+    eos_token_id = spec.eos_token_id if all(segment.is_indivisible for segment in segments) else None
+    return build_marked_batch(samples, copy_counts, settings.max_phrase_repetitions, eos_token_id)
 
 
 def select_useful_parts(copy_counts: Sequence[np.ndarray], max_repetition_count: int) -> list[bool]:

@@ -13,8 +13,7 @@ from splittune.errors import FrameError, ReferenceMismatchError
 from splittune.model.batch import TokenBatch
 from splittune.phone.context import SessionContext
 from splittune.phone.data.batches import Sample
-from splittune.phone.data.dataset import join_copy_counts
-from splittune.phone.data.repetition import build_marked_batch
+from splittune.phone.data.repetition import build_stored_batch
 from splittune.phone.history import GrantEvent
 from splittune.phone.state.records import HeldAdapters
 from splittune.phone.step.dictionary import SessionDictionary
@@ -167,12 +166,11 @@ class AdmissionClient:
         context = self._context
         text = context.marker.mark_batch(step.batch_id)
         samples = context.build_samples(text)
-        copy_counts = np.frombuffer(join_copy_counts(text.segments), np.uint8)
         fields = (step.step_index, step.epoch_index, step.batch_id, len(samples), step.token_count)
         empty_reference = self.dictionary.build_empty_reference(step.batch_id)
         page_plan = self.dictionary.plan_page(step.batch_id)
         reference = context.references.load_reference(step.batch_id, text.reference_key, empty_reference)
-        batch = build_marked_batch(samples, copy_counts, context.run.record.samples.max_phrase_repetitions)
+        batch = build_stored_batch(text.segments, context.runtime.spec, context.run.record.samples)
         offer = StepOffer(
             attempt_id=create_attempt_id(context.attempt_key, *fields),
             step_index=step.step_index,
@@ -186,6 +184,7 @@ class AdmissionClient:
             copy_counts=bytes(count for _, count in batch.layout.repetitions),
             omitted_label_count=batch.layout.omitted_label_count,
             dictionary=self.dictionary.build_offer(page_plan) if page_plan else None,
+            added_label_count=batch.layout.added_label_count,
         )
         context.history.add_offer(offer.attempt_id)
         return OfferedStep(step, offer, samples, batch, reference, page_plan)

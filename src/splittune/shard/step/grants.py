@@ -53,7 +53,14 @@ def parse_layout(offer: StepOffer, settings: RunSettings) -> BatchLayout:
         raise FrameError(
             f"omitted_label_count is {offer.omitted_label_count}; the batch has {layout.sample_count} samples"
         )
-    return BatchLayout(layout.sample_row_counts, repetitions, offer.omitted_label_count)
+    max_added_count = settings.samples.pack * (layout.token_count // 2 - layout.sample_count)
+    if offer.added_label_count > max_added_count:
+        raise FrameError(
+            f"added_label_count is {offer.added_label_count}; expected at most {max_added_count}"
+        )
+    return BatchLayout(
+        layout.sample_row_counts, repetitions, offer.omitted_label_count, offer.added_label_count
+    )
 
 
 @dataclass(frozen=True, kw_only=True)
