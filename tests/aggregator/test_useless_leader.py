@@ -103,6 +103,8 @@ def test_cool_down_waits_for_phones_after_an_outage_of_all_shards(tmp_path):
 
     async def scenario(servers):
         await servers.start_aggregators(load_run=lambda _: bind_committers(settings, OPTIMIZERS, quantize))
+        for step_index in range(10):
+            await commit_steps(servers, RUN_ID, step_index)
         await servers.renew_lease()
         await servers.store.call_ledger(Ledger.finish_run)
         for _ in range(300):
