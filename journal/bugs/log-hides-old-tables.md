@@ -24,4 +24,7 @@ log has a flag for that time.
 with a later position *and* more steps now stops the import until `store recover`. The position alone would also stop it for a checkpoint. If both disks that had a commit
 are old or unreadable, nothing shows that it existed; [split histories](histories-split-in-one-term.md) cannot be told from a deposed primary either. Phones' receipts then halt the run.
 
-**Tests.** In `tests/upgrade/test_store_import.py`: `test_log_of_an_earlier_upgrade_does_not_hide_later_commits`, the two after it, and the two `test_members_*` at the end.
+**Open.** A zeroed page in a table that no other counts, such as the traffic or the reports, is still imported. PostgreSQL creates zeroed pages itself when it extends a file, so
+the files prove nothing. Preferring an older export with more rows would lose rounds, which delete rows. `test_zeroed_page_of_traffic_is_not_imported_in_silence` is expected to fail.
+
+**Tests.** In `tests/upgrade/test_store_import.py`: `test_log_of_an_earlier_upgrade_does_not_hide_later_commits`, the two after it, and the last two `test_members_*`.

@@ -159,3 +159,10 @@ def test_object_on_a_bad_sector_is_lost_and_other_read_errors_are_outages(
         else:
             with pytest.raises(StoreUnavailableError, match="cause"):
                 client.get_content("blobs/a")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
+def test_objects_that_root_writes_belong_to_the_stores_owner(tmp_path):
+    os.chown(tmp_path, 65534, 65534)
+    ObjectDirectory(tmp_path, create=False).write_object(format_entry_names([0])[0], b"content")
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in tmp_path.rglob("*")} == {(65534, 65534)}

@@ -121,6 +121,17 @@ def test_deployment_is_created_while_a_member_is_stopped(replicas):
         assert ledger.read_metadata()["key"] == b"value"
 
 
+@pytest.mark.replicated_store
+@pytest.mark.xfail(strict=True, raises=StoreUnavailableError, reason="a copy needs all members of its target")
+def test_backup_is_restored_while_a_member_is_stopped(tmp_path, replicas):
+    stores = Stores(tmp_path)
+    stores.urls["second"] = replicas.url
+    stores.back_up("first", "backup")
+    replicas.kill_member(1)
+    restore_run(stores.get_access("second"), stores.get_settings("backup"))
+    assert stores.count_steps("second") == [1]
+
+
 def test_reads_do_not_probe_a_silent_leader_again_but_a_write_does(tmp_path, monkeypatch):
     async def wait_for_ever(*_):
         probes.append(None)

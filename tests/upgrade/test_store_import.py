@@ -595,3 +595,21 @@ def test_members_refuse_two_old_disks_beside_a_damaged_one_with_later_commits(la
         pytest.raises(LedgerRollbackError, match="1 more steps"),
     ):
         upgrade_store(build_settings(store.url), last_run.run_id)
+
+
+@needs_postgresql
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other table counts its rows")
+def test_zeroed_page_of_traffic_is_not_imported_in_silence(last_run, members_directory):
+    with OldMember(last_run) as first, OldMember(primary=first) as second:
+        path = second.save_disk(members_directory / "member1")
+        shutil.copytree(path.parent, members_directory / "member2" / "postgres")
+        ((table_path,),) = first.run_query("SELECT pg_relation_filepath('phone_traffic')", first.ledger_url)
+        write_commit(first, "unconfirmed")
+        first.run_query("CHECKPOINT")
+        with (first.save_disk(members_directory / "member0") / table_path).open("r+b") as file:
+            file.write(bytes(8192))
+    with ReplicatedStore(members_directory) as store, contextlib.suppress(LedgerRollbackError):
+        upgrade_store(build_settings(store.url), last_run.run_id)
+        with open_ledger(build_settings(store.url), last_run.run_id) as ledger:
+            byte_count = sum(item.uplink_bytes for item in ledger.read_traffic())
+        assert byte_count == sum(row["uplink_bytes"] for row in last_run.tables["phone_traffic"])

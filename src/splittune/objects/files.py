@@ -178,6 +178,7 @@ class ObjectDirectory:
         self._create_directory(path.parent)
         try:
             with os.fdopen(os.open(partial_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+                self._give_to_owner(file.fileno())
                 file.write(content)
                 file.flush()
                 os.fsync(file.fileno())
@@ -191,6 +192,14 @@ class ObjectDirectory:
             with path.open("rb") as written:
                 fcntl.fcntl(written, fcntl.F_FULLFSYNC)
 
+    def _give_to_owner(self, target: int | Path) -> None:
+        """An operator's command may run as root, and the servers must be able to use what it creates."""
+        if os.geteuid() == 0:
+            # Root may lack the capability, as in a container.
+            with contextlib.suppress(OSError):
+                if (status := self.path.stat()).st_uid:
+                    os.chown(target, status.st_uid, status.st_gid, follow_symlinks=isinstance(target, int))
+
     def _create_directory(self, directory: Path) -> None:
         """Synchronize the parent of an existing directory too, since its creator may have been killed."""
         if directory in self._durable_directories:
@@ -200,7 +209,9 @@ class ObjectDirectory:
         else:
             if directory.parent.is_relative_to(self.path) or not directory.parent.exists():
                 self._create_directory(directory.parent)
-            directory.mkdir(mode=0o700, exist_ok=True)
+            with contextlib.suppress(FileExistsError):
+                directory.mkdir(mode=0o700)
+                self._give_to_owner(directory)
             sync_directory(directory.parent)
         if len(self._durable_directories) > 1000:
             self._durable_directories.clear()
