@@ -8,4 +8,4 @@
 - **Rejected, by reasoning:** a sliding window beyond the context. Stock PEFT has no figure there to agree with.
 - **Tests:** `test_long_messages_have_the_perplexity_of_stock_peft`, `test_evaluating_phone_sends_long_messages_whole`,
   `test_comparison_warns_of_a_report_that_divided_long_messages`.
-- **Cost:** Attention is quadratic in a message's length.
+- **Cost:** Attention is quadratic in a message's length. One of 15,000 tokens took SmolLM2-135M 256 s and 6.5 GB on four busy cores, so samples of over 2,048 tokens are computed one at a time.

@@ -116,6 +116,13 @@ def test_unevaluated_run_is_refused_if_both_its_training_loss_and_the_example_pe
     assert "Nothing has evaluated" in run_cli(*arguments)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only held-out text shows overfitting")
+def test_unevaluated_run_that_overfitted_is_refused(run_path, run_cli, tmp_path):
+    shutil.rmtree(run_path / "evaluations")
+    (run_path / "summary.json").unlink()
+    run_cli("export", run_path, "--output-dir", tmp_path / "adapter", expected_status=2)
+
+
 def test_summary_of_an_earlier_release_is_an_evaluation(run_path, run_cli, tmp_path):
     shutil.rmtree(run_path / "evaluations")
     assert "WORSE" in run_cli("export", run_path, "--output-dir", tmp_path / "adapter", expected_status=2)

@@ -3,12 +3,14 @@ import pytest
 from splittune.errors import DataError
 from splittune.report.held_out import HELD_OUT_FILE_NAME, TRAINING_TEXT_PATH, write_messages
 from splittune.simulation.held_out_users import select_held_out_users
+from splittune.simulation.output_directory import IDENTITY_FILE_NAME
 
 USERS = [f"user {index}" for index in range(1000)]
 
 
 def write_simulation(directory, training_users, held_out_users):
     (directory / TRAINING_TEXT_PATH).parent.mkdir(parents=True)
+    (directory / IDENTITY_FILE_NAME).touch()
     for path, users in ((TRAINING_TEXT_PATH, training_users), (HELD_OUT_FILE_NAME, held_out_users)):
         write_messages(directory / path, {user: ["hello"] for user in users})
     return directory
@@ -38,3 +40,13 @@ def test_users_of_the_simulation_that_wrote_the_initial_adapter_keep_their_roles
     assert select_held_out_users(USERS, tmp_path / "second", adapter_directory) == expected
     with pytest.raises(DataError, match="trained on every user"):
         select_held_out_users(USERS[3:500], tmp_path / "second", adapter_directory)
+
+
+def test_own_file_beside_an_adapter_is_not_read(tmp_path):
+    (tmp_path / HELD_OUT_FILE_NAME).write_text('{"author": "a", "body": "hello"}')
+    assert select_held_out_users(USERS, tmp_path / "run", tmp_path / "adapter")
+
+
+def test_simulation_that_was_evaluated_on_its_training_users_keeps_some_for_training(tmp_path):
+    write_simulation(tmp_path, USERS, USERS)
+    assert len(select_held_out_users(USERS, tmp_path, None)) < 200

@@ -1,6 +1,8 @@
 """Perplexity and next-word accuracy of the unsplit model."""
 
+import contextlib
 import itertools
+import threading
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import cached_property, partial
@@ -20,6 +22,8 @@ from splittune.model.spec import ModelSpec, load_tokenizer
 from splittune.model.task_pool import open_task_pool
 
 MAX_THREAD_COUNT = 32
+MAX_CONCURRENT_SAMPLE_ROWS = 2048
+"""Attention's memory is quadratic in a sample's length, so longer samples are computed one at a time."""
 
 
 class Evaluator:
@@ -34,6 +38,7 @@ class Evaluator:
         self.spec = spec
         self._phone = PhoneModel(spec, compute)
         self._shard = ShardModel(spec, compute, head=self._phone.head, is_forward_only=True)
+        self._long_sample_lock = threading.Lock()
 
     def evaluate(self, weights: torch.Tensor | None, batches: Sequence[TokenBatch]) -> Evaluation:
         return self.evaluate_all([weights], batches)[0]
@@ -83,7 +88,10 @@ class Evaluator:
     def _score_batch(
         self, keyboard: Keyboard, weights: torch.Tensor | None, batch: TokenBatch
     ) -> list[EvaluationSums]:
-        return score_samples(self._phone.head, keyboard, self._compute_final_hidden(weights, batch), batch)
+        is_long = max(batch.layout.sample_row_counts) > MAX_CONCURRENT_SAMPLE_ROWS
+        with self._long_sample_lock if is_long else contextlib.nullcontext():
+            final_hidden = self._compute_final_hidden(weights, batch)
+        return score_samples(self._phone.head, keyboard, final_hidden, batch)
 
     def _compute_final_hidden(self, weights: torch.Tensor | None, batch: TokenBatch) -> torch.Tensor:
         if weights is None:

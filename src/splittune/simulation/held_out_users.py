@@ -8,6 +8,7 @@ from splittune.config.data import DataFileSettings
 from splittune.errors import DataError
 from splittune.phone.data.reader import HELD_OUT_SHARE, iterate_rows, require_two_users
 from splittune.report.held_out import HELD_OUT_FILE_NAME, TRAINING_TEXT_PATH
+from splittune.simulation.output_directory import IDENTITY_FILE_NAME
 
 
 def select_held_out_users(users: Collection[str], directory: Path, initial_adapter: Path | None) -> set[str]:
@@ -17,14 +18,15 @@ def select_held_out_users(users: Collection[str], directory: Path, initial_adapt
     `initial_adapter`. Any other user's role depends only on the ID.
     """
     require_two_users(users)
-    if stored_users := _read_users(directory / HELD_OUT_FILE_NAME).intersection(users):
+    stored_users = _read_users(directory, HELD_OUT_FILE_NAME).intersection(users)
+    if 0 < len(stored_users) < len(users):
         return stored_users
     trained_users: set[str] = set()
     earlier_users: set[str] = set()
     if initial_adapter is not None:
         earlier_directory = initial_adapter.resolve().parent
-        trained_users = _read_users(earlier_directory / TRAINING_TEXT_PATH)
-        earlier_users = _read_users(earlier_directory / HELD_OUT_FILE_NAME)
+        trained_users = _read_users(earlier_directory, TRAINING_TEXT_PATH)
+        earlier_users = _read_users(earlier_directory, HELD_OUT_FILE_NAME)
     candidates = sorted(
         set(users) - trained_users, key=lambda user: (user not in earlier_users, _hash_user(user))
     )
@@ -42,5 +44,9 @@ def _hash_user(user: str) -> float:
     return int.from_bytes(hashlib.sha256(user.encode()).digest()[:8]) / 2**64
 
 
-def _read_users(path: Path) -> set[str]:
-    return {row.user for row in iterate_rows(path, DataFileSettings())} if path.is_file() else set()
+def _read_users(directory: Path, relative_path: Path | str) -> set[str]:
+    """Return no user unless a simulation wrote the file."""
+    path = directory / relative_path
+    if not (path.is_file() and (directory / IDENTITY_FILE_NAME).is_file()):
+        return set()
+    return {row.user for row in iterate_rows(path, DataFileSettings())}
