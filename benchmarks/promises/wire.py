@@ -160,7 +160,7 @@ def record_connections(write_row: Callable[[Row], None], contains_text: Callable
             return result
 
         def _record_request(self, head: str, body: bytes) -> None:
-            path = re.match(r"(?:/v4)?/(?:([0-9a-f]{32})/)?(\w+)/?(.*)", head.split()[1])
+            path = re.match(r"(?:/v\d+)?/(?:([0-9a-f]{32})/)?(\w+)/?(.*)", head.split()[1])
             assert path, head
             run_id, name, attempt_id = path.groups()
             has_text = contains_text(head.encode() + body)

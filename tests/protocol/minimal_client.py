@@ -110,7 +110,7 @@ class MinimalClient:
 
     def send_request(self, name, fields, token=None):
         headers = {"Authorization": f"Bearer {token or self.credential}"}
-        self.connection.request("POST", f"/v4/{self.run_id}/{name}", msgpack.encode(fields), headers)
+        self.connection.request("POST", f"/v5/{self.run_id}/{name}", msgpack.encode(fields), headers)
         response = self.connection.getresponse()
         reply = msgpack.decode(response.read())
         if response.status != 200:

@@ -1,4 +1,4 @@
-"""Messages of wire protocol version 4 (docs/reference/protocol.md).
+"""Messages of wire protocol version 5 (docs/reference/protocol.md).
 
 Each is a MessagePack array of its fields in order. A sender may omit trailing fields that have a default.
 """
@@ -13,7 +13,7 @@ from splittune.config.codec import PAGE_NAME_BYTES, PAGE_SLOT_COUNT
 from splittune.errors import FrameError, RefusalCode
 from splittune.files import DECODE_ERRORS
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 PATH_PREFIX = f"/v{PROTOCOL_VERSION}"
 MAX_SMALL_MESSAGE_BYTES = 32_768
 """Limit on a message's size, apart from its frames, audited rows and `sample_row_counts`."""
