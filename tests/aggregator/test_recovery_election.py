@@ -16,9 +16,6 @@ from tests.commitlog.state import RecordList
 
 ADDRESS = "aggregator"
 RECOVERY_TIMEOUT_SECONDS = 120
-LIVELOCK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a claimant without an address is replaced after 0.5 s"
-)
 
 
 async def run_aggregator(stores):
@@ -38,7 +35,7 @@ async def run_aggregator(stores):
                 await asyncio.sleep(POLL_SECONDS)
 
 
-@pytest.mark.parametrize("request_delay_seconds", [0.02, pytest.param(0.3, marks=LIVELOCK)])
+@pytest.mark.parametrize("request_delay_seconds", [0.02, 0.3, 1.0])
 @on_virtual_clock
 async def test_recovery_ends_beside_a_running_aggregator(request_delay_seconds):
     network = Network(1)

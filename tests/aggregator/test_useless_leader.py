@@ -97,18 +97,23 @@ def test_new_leader_grants_shares_within_three_seconds_although_a_shard_died_wit
     assert fleet.grant_shares(report)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost shard looks like one that was stopped")
-def test_cool_down_waits_for_phones_after_an_outage_of_all_shards(tmp_path):
-    settings = dataclasses.replace(TRAINING, round_timeout_seconds=8.0)
+@pytest.mark.parametrize("phone_count", [0, 1])
+def test_cool_down_waits_for_the_phones_of_a_lost_shard(tmp_path, phone_count):
+    settings = dataclasses.replace(TRAINING, round_timeout_seconds=1.0)
 
     async def scenario(servers):
         await servers.start_aggregators(load_run=lambda _: bind_committers(settings, OPTIMIZERS, quantize))
+        await wait_for_condition(lambda: servers.get_leader().leadership._runs)
+        await servers.renew_lease(phone_count=phone_count)
+        await wait_for_condition(lambda: not servers.get_leader().leadership.fleet.list_shards())
         for step_index in range(10):
             await commit_steps(servers, RUN_ID, step_index)
-        await servers.renew_lease()
         await servers.store.call_ledger(Ledger.finish_run)
-        for _ in range(300):
+        if phone_count:
+            await asyncio.sleep(4)
             assert (await read_status(servers)).state is RunState.OPEN
-            await asyncio.sleep(0.2)
+        else:
+            run = servers.get_leader()._node.state.runs[RUN_ID]
+            await wait_for_condition(lambda: run.has_ended)
 
     run_with_servers(create_access(tmp_path, lease_seconds=5), scenario, 0)

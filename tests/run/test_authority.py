@@ -17,6 +17,7 @@ from splittune.shard import process
 from splittune.shard.api.admin_service import apply_admin_action
 from tests.ledger.fixtures import LocalStoreClient, resident_ledger, send_admin_action, store_settings  # noqa: F401
 from tests.run.test_operator_commands import initialize_next_run, run, seal_run  # noqa: F401
+from tests.run.test_succession import create_next_run
 
 # ruff: noqa: F811
 
@@ -179,3 +180,17 @@ def test_next_run_url_may_have_an_encoded_query(resident_ledger):
 def test_package_url_with_a_password_is_refused(run):
     with pytest.raises(ConfigurationError, match="user name or password"):
         initialize_next_run(run, package_urls=["https://user:password@files.test/package"])
+
+
+def test_no_run_is_created_from_a_directory_with_a_removed_authority(run):
+    other = create_next_run(run, "other", source="--deployment")
+    old_pem, authority_path = run.bundle.authority_pem, run.phone_path / "authority.pem"
+    authority_path.write_text(change_authority(run).removeprefix(old_pem))
+    for directory in (run, other):
+        run_command("admin", directory, "update-enrolment")
+    with pytest.raises(ConfigurationError, match="removed in another run's directory"):
+        create_next_run(other, "next", source="--deployment")
+    # The operator trusts it again.
+    authority_path.write_text(old_pem + authority_path.read_text())
+    run_command("admin", run, "update-enrolment")
+    assert create_next_run(other, "next", source="--deployment").bundle.authority_pem == old_pem

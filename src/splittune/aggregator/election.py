@@ -38,6 +38,8 @@ class FailureDetector:
         self._epoch_time = 0.0
         self._claim_seconds = 0.0
         """From the last claim to its first entry. Each later entry takes less."""
+        self._deposed_command_count = 0
+        """Since a command last committed an entry. One with a slow path to the store claims again."""
         self._short_term_count = 0
         """Consecutive leaders that were deposed early. The load that silenced one also meets the next."""
 
@@ -76,8 +78,13 @@ class FailureDetector:
         if tip.address in ("", own_address, self.gone_address):
             timeout_seconds = GONE_TIMEOUT_SECONDS
         if not tip.address:
-            command_seconds = self._claim_seconds if tip.has_entry else COMMAND_CLAIM_TIMEOUT_SECONDS
+            self._deposed_command_count *= not tip.has_entry
+            claim_timeout_seconds = COMMAND_CLAIM_TIMEOUT_SECONDS * 2**self._deposed_command_count
+            command_seconds = self._claim_seconds if tip.has_entry else claim_timeout_seconds
             timeout_seconds = max(timeout_seconds, command_seconds)
         # One answer justifies one claim, which may fail. Probes come only once a second, so need no jitter.
         is_isolated, self._isolated_seconds = self._isolated_seconds > timeout_seconds, 0.0
-        return is_isolated or self._silent_seconds > timeout_seconds * self._jitter_factor
+        is_silent = self._silent_seconds > timeout_seconds * self._jitter_factor
+        if is_silent and not (tip.address or tip.has_entry):
+            self._deposed_command_count = min(self._deposed_command_count + 1, MAX_TIMEOUT_DOUBLINGS)
+        return is_isolated or is_silent

@@ -112,6 +112,10 @@ class Fleet:
             run.phone_count + run.deferred_phone_count for report in reports for run in report.runs.values()
         )
 
+    def list_runs_with_phones(self) -> set[bytes]:
+        reports = filter(None, (member.report for member in self._members.values()))
+        return {run_id for report in reports for run_id, run in report.runs.items() if run.phone_count}
+
     def list_aggregators(self) -> tuple[AggregatorContact, ...]:
         return tuple(self._aggregator_times)
 

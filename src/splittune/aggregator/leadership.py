@@ -257,10 +257,11 @@ class Leadership:
 
     def _expire_leases(self, state: LedgerState) -> None:
         self.fleet.renew_aggregator(self._contact, time.monotonic())
+        busy_run_ids = self.fleet.list_runs_with_phones()
         for shard_id in self.fleet.expire_leases(time.monotonic()):
             self._save_lease(state, shard_id)
         for run in self._runs:
-            run.shards = self.fleet.list_shards(run.served.run_id)
+            run.record_shards(self.fleet.list_shards(run.served.run_id), run.served.run_id in busy_run_ids)
 
     def _record_contact(self, state: LedgerState) -> None:
         for run in self._runs:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import threading
 import time
 from collections.abc import Sequence
@@ -20,6 +21,7 @@ from splittune.ledger.records import AdapterVersion, RunState, ShardLease, Strea
 from splittune.ledger.run_state import RunLedger
 from splittune.ledger.state import LedgerState
 from splittune.ledger.vectors import DamagedWeightsError
+from splittune.protocol.refusals import MAX_BACKOFF_SECONDS
 
 RETRY_SECONDS = 0.25
 FAILURE_RETRY_SECONDS = 30.0
@@ -34,6 +36,7 @@ class RunLeadership:
         self.served = served
         self.shards: Sequence[ShardLease] = ()
         """A copy of the fleet's list, for the threads that commit rounds."""
+        self._outage_end_time = -math.inf
         self._state = state
         self._ledger = ledger
         self._has_lost_version = self._has_logged_halt = False
@@ -72,6 +75,15 @@ class RunLeadership:
             await asyncio.sleep(THREAD_POLL_SECONDS)
         self.served.remove_committers()
 
+    def record_shards(self, shards: Sequence[ShardLease], had_phones: bool) -> None:
+        """`had_phones` describes the shards before the last leases expired."""
+        self.shards = shards
+        if shards:
+            self._outage_end_time = -math.inf
+        elif had_phones:
+            # The wait is limited, since a run must also be sealed if no shard returns.
+            self._outage_end_time = time.monotonic() + MAX_BACKOFF_SECONDS
+
     def record_contact(self, state: LedgerState) -> None:
         """Call it whenever the store has confirmed the leader."""
         if self.served.has_failed:
@@ -81,7 +93,8 @@ class RunLeadership:
         if lifecycle.state is RunState.HALTED and not self._has_logged_halt:
             logger.error("ledger_rollback: %s (run %s)", lifecycle.halt_reason, self._ledger.run_id.hex())
             self._has_logged_halt = True
-        saved = self._hints.record_contact(lifecycle.state is RunState.PAUSED, time.time())
+        is_refusing = lifecycle.state is RunState.PAUSED or time.monotonic() < self._outage_end_time
+        saved = self._hints.record_contact(is_refusing, time.time())
         if lifecycle.state not in (RunState.OPEN, RunState.PAUSED):
             deployment.write_metadata(state, self._hints_key, None)
         elif saved is not None:

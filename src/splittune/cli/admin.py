@@ -224,6 +224,7 @@ def _renew_certificate(run: "RunDirectory", arguments: argparse.Namespace) -> No
 
 
 def _update_enrolment(run: "RunDirectory", arguments: argparse.Namespace) -> None:
+    from splittune.run.authority_records import record_authorities
     from splittune.run.phone_files import update_enrolment_file
 
     if not run.bundle.has_package:
@@ -231,6 +232,9 @@ def _update_enrolment(run: "RunDirectory", arguments: argparse.Namespace) -> Non
         print(f"Give phones {run.phone_path}")
         return
     update_enrolment_file(run)
+    run.upgrade_store()
+    with run.open_ledger() as ledger:
+        record_authorities(ledger, run.bundle)
     print(f"Give phones {run.enrolment_path} or {run.phone_path}")
 
 

@@ -48,6 +48,7 @@ from splittune.protocol.manifest import (
 )
 from splittune.protocol.shard_url import parse_shard_url
 from splittune.rpc.commands import open_command_ledger
+from splittune.run.authority_records import record_authorities, require_current_authorities
 from splittune.run.background_calibration import calibrate_in_background
 from splittune.run.certificates import (
     create_authority,
@@ -151,6 +152,7 @@ def initialize_run(
         store = previous.select_store(store, directory)
         with previous.directory.open_ledger() as ledger:
             require_current_store(previous.directory, ledger)
+            require_current_authorities(ledger, previous.directory.bundle)
         spec = previous.inspect_model(settings.model)
         if previous.has_same_model(spec) and (
             model_revision := previous.directory.bundle.manifest.model_revision
@@ -238,6 +240,7 @@ def initialize_run(
     else:
         previous.directory.upgrade_store()
     with open_command_ledger(access) as ledger:
+        record_authorities(ledger, bundle)
         add_run(
             ledger,
             bundle.manifest_json,
