@@ -15,7 +15,8 @@ every phone that has deleted a message, for as long as one member is down.
 
 **Cost.** Such a phone loses all its references, and so sends one keyframe for each batch. The ledger keeps one order for each such request.
 
-**Not covered**, from reading the code: a member that returns with a disk from before a confirmed deletion, and the private directories
-of a phone's earlier shards under PostgreSQL. Those copies stay until the phone finishes.
+**Still open:** a store that returns with a disk from before a confirmed deletion keeps the copies until the phone finishes
+(`test_dropped_batch_is_deleted_again_from_an_old_disk`). By the code, so do the private directories of a phone's earlier shards under PostgreSQL.
+The phone has erased their keys. An order for every deletion would reach them, but each deleted message would then cost all of its phone's references.
 
 **Test.** `faults/test_shared_references.py::test_references_of_deleted_batches_leave_a_member_that_was_down`

@@ -26,6 +26,19 @@ def test_every_benchmark_and_experiment_imports():
     assert subprocess.run([sys.executable, "-c", f"import {', '.join(modules)}"], cwd=ROOT).returncode == 0
 
 
+@pytest.mark.parametrize("name", ["optimizer_variants", "staleness_tolerance"])
+def test_experiment_that_patches_the_training_runs(model_directory, tmp_path, name):
+    data_path = write_data_file(tmp_path / "train.jsonl", [2] * 48)
+    held_out_path = write_data_file(tmp_path / "held_out.jsonl", [10], seed=100)
+    options = [data_path, held_out_path, f"model={model_directory}"]
+    if name == "optimizer_variants":
+        options = ["--data", data_path, "--eval-data", held_out_path, "--slow-weight=2"]
+        options += [f"--set=model.name={model_directory}", "--set=codec.name=none"]
+    command = [sys.executable, "-m", f"experiments.{name}", *options]
+    output = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True).stdout
+    assert json.loads(output.splitlines()[-1])["perplexity"] > 1
+
+
 def test_roofline(model_directory):
     output = run_benchmark("speed.roofline", "--model", model_directory, "--seconds", 0, "--samples", "short")
     assert json.loads(output.splitlines()[-1])

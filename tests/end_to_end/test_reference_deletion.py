@@ -51,6 +51,16 @@ def test_dropped_batches_are_deleted(phone):
     assert list_batch_ids(phone) == BATCH_IDS[2:]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger does not list deleted batches")
+def test_dropped_batch_is_deleted_again_from_an_old_disk(phone, harness):
+    phone.leave(LeaveReason.SESSION_ENDED, dropped_batch_ids=(BATCH_IDS[0],))
+    write_references(phone, BATCH_IDS)
+    # The deletion of a reference of an unknown run shows that a sweep has listed the others.
+    write_reference_file(harness.run, bytes(16), bytes(16), BATCH_IDS[0])
+    wait_until(lambda: not list_reference_files(harness.run, bytes(16)))
+    assert list_batch_ids(phone) == BATCH_IDS[1:]
+
+
 def test_finished_phone_is_deleted(phone):
     phone.leave(LeaveReason.FINISHED)
     assert list_batch_ids(phone) == []
