@@ -122,7 +122,9 @@ class Deployment:
         try:
             for _ in range(self._random.randint(1, 3) if self._old_run else 0):
                 self.upgrade_and_return()
-            for _ in range(action_count):
+            # The number of an action's draws depends on the servers' rounds, and must not affect later ones.
+            for action_seed in [self._random.random() for _ in range(action_count)]:
+                self._random = random.Random(action_seed)
                 self._random.choice(actions)()
                 self._check_store()
             self.deliver_late_requests()
@@ -236,7 +238,8 @@ class Deployment:
             content = path.read_bytes()
             path.write_bytes(b"damaged")
             with contextlib.suppress(ConfigurationError):
-                self._attempt_command("restore", lambda: restore_run(self._get_access(), backup))
+                if not self._attempt_command("restore", lambda: restore_run(self._get_access(), backup)):
+                    restore_run(self._get_access(), backup)
             assert path.read_bytes() == content
         with contextlib.suppress(ConfigurationError):
             restore_run(self._get_access(), backup)
@@ -410,7 +413,8 @@ class Deployment:
 
         async def load_and_close(stores):
             follower = LogFollower(stores, state := LedgerState())
-            await follower.catch_up()
+            while not await follower.catch_up() and self._servers and self._servers.store == store:
+                pass
             await stores.close()
             return state, follower.chain.live_blobs
 
