@@ -105,6 +105,7 @@ def test_benchmark_finds_every_candidate_within_one_percent_of_stock_peft(run_pa
 def test_run_that_harms_the_evaluated_users_fails_and_exports_its_start(run_path, tmp_path):
     (tmp_path / "train.csv").write_text("user,text\n" + f"a,{'QZX' * 12}\n" * 200)
     values = {"cluster.evaluating_phones": 6, "cluster.shards": 1, "evaluation.interval_count": 1}
+    values["samples.max_phrase_repetitions"] = 0
 
     result = run_command(
         *("simulate", "--model", run_path.with_name("model"), "--initial-adapter", run_path / "adapter"),
