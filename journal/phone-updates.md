@@ -1,4 +1,4 @@
-# Phone updates without replay
+# Phone updates after a kill
 
 ## The problem
 
@@ -36,3 +36,21 @@ Much of the remaining loss is each phone's first kill, so it should fall for pho
 - No perplexity was measured for a killed fleet, and none for the stale first sum after a night.
 
 The first design is in commit 5d3cc5a, and the replay in cb0ce1d. The other rows were a few lines away from the chosen one.
+
+## One replay, on the phone alone
+
+A later review counted the remaining loss as lost data: 11 of 189 steps after three kills. The replay is back, in about 50 lines and with no change of the servers, which already answer a second
+attempt of a saved step with a gradient and the first receipt.
+
+Most of 0.4.0's six bugs came from making the replay certain, so that it could block other steps. This one is tried once. A batch records the index of its last saved step until that gradient is in a
+sum, and the record is cleared when a replay is granted. A replay has an update of its own, because the ledger refuses a whole sum for one covered step.
+
+`killed_sessions` as above with `--phones 6`, on three cores of a loaded machine, one run each:
+
+| | Steps | Kills | Without an update | Updates | Mean staleness |
+| --- | --- | --- | --- | --- | --- |
+| Without the replay | 324 | 13 | 4.0% | 267 | 1.31 |
+| With it | 324 | 13 | 0.0% | 277 | 1.27 |
+
+A replay costs the step's bytes again, with keyframes, and one adapter gradient. A step still has no update if its replay fails too, in a private run, or if a message of its batch or its run ends first.
+[No protocol covers the last two](bugs/lost-phone-updates.md).

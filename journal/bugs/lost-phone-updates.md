@@ -1,6 +1,6 @@
 # Acknowledged steps lost their phone update
 
-**The replay was removed in 0.5.0:** see [phone-updates.md](../phone-updates.md). The rest describes 0.4.0.
+**The replay was removed, and later rebuilt in a smaller form:** see [phone-updates.md](../phone-updates.md). The rest describes 0.4.0.
 
 **Found by** the independent promise check (a model), see [independent-check.md](../independent-check.md): 31% of the saved steps of
 short sessions, and 1 to 2% of those of complete ones, trained only the shard's adapters.

@@ -14,3 +14,5 @@
 | A restored phone trained 251 tokens again in an announced deployment | Only `join` and `withdraw` returned the checkpoint | `runs` returns it with an announcement | `test_restored_phone_repeats_no_message_in_an_announced_deployment` |
 
 **Cost:** If the old deployment is down for 30 s while an announced new one is up, the phone moves early, and its sent messages lose their remaining epochs.
+
+`tests/phone/test_damage_machine.py` damages each of an app's files alone and in pairs. For it, a directory that has lost both its database and its marker counts as damaged, and not as new: it trained all again.

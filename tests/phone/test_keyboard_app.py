@@ -286,7 +286,7 @@ def test_upload_that_a_stop_cancels_is_repeated_in_the_same_run_and_after_a_with
 
     def stall_upload(connection, path, body, **options):
         stop_event.set()
-        has_returned.wait(timeout=10)
+        has_returned.wait(timeout=180)
         raise ShardUnreachableError("the upload was aborted")
 
     for messages in ([FIRST], [FIRST, SECOND]):

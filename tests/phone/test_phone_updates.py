@@ -1,4 +1,4 @@
-"""A phone update is applied exactly once if it is acknowledged, and at most once otherwise."""
+"""A phone update covers each saved step once. A step whose gradient was lost is replayed."""
 
 import shutil
 import threading
@@ -46,14 +46,14 @@ def test_session_without_a_fault_covers_every_step(phone):
 @pytest.mark.parametrize("stage", [StepStage.COMMITTED, StepStage.REFERENCE_STORED])
 @pytest.mark.parametrize("count", [2, EPOCH_COUNT])
 @pytest.mark.parametrize("loses_progress", [False, True])
-def test_crash_loses_only_the_gradient_of_its_own_step(phone, stage, count, loses_progress):
+def test_step_of_a_crash_is_replayed(phone, stage, count, loses_progress):
     crash_session(phone, ["hello there"], stage, count)
     if loses_progress:
         phone.delete_progress()
     result = phone.train(None)
     assert result.is_finished and result.acknowledged_step_count == EPOCH_COUNT
-    assert_each_step_is_sent_once(phone)
-    assert phone.list_covered_step_indexes() == [index for index in range(EPOCH_COUNT) if index != count - 1]
+    assert len(phone.read_events(CommitEvent)) == len(phone.list_saved_steps()) + 1
+    assert phone.list_covered_step_indexes() == list(range(EPOCH_COUNT))
     wait_until(lambda: not phone.list_shard_references())
 
 
@@ -92,20 +92,24 @@ def test_phone_sends_an_update_for_each_step_in_three_sessions_after_a_kill(phon
         assert not state.run.expects_kill
 
 
-def test_lost_replies_lose_only_the_gradients_of_their_steps(phone, monkeypatch):
+@pytest.mark.parametrize("loses_replay", [False, True])
+def test_steps_with_lost_replies_are_replayed_once(phone, monkeypatch, loses_replay):
     send_request = ShardClient.send_request
     lost_indexes = []
 
     async def lose_receipts(*arguments, **options):
         reply = await send_request(*arguments, **options)
-        if isinstance(reply, StepReply) and reply.receipt and len(lost_indexes) < 3:
-            lost_indexes.append(reply.receipt.step_index)
+        index = reply.receipt.step_index if isinstance(reply, StepReply) and reply.receipt else None
+        if index in (0, 2, 3) and (loses_replay or index not in lost_indexes):
+            lost_indexes.append(index)
             raise ShardUnreachableError("the reply was lost")
         return reply
 
     monkeypatch.setattr(ShardClient, "send_request", lose_receipts)
     result = phone.train(create_messages(60), {"pipeline_depth": 1})
-    assert sorted(phone.list_covered_step_indexes() + lost_indexes) == list(range(result.planned_step_count))
+    uncovered_indexes = set(range(result.planned_step_count)) - set(phone.list_covered_step_indexes())
+    assert uncovered_indexes == ({0, 2, 3} if loses_replay else set())
+    assert sorted(lost_indexes) == sorted([0, 2, 3] * (1 + loses_replay))
     assert_acknowledged_updates_are_saved(phone)
 
 

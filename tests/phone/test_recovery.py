@@ -67,11 +67,11 @@ def test_crash_between_the_two_updates_saves_the_shard_update_once(phone):
         phone.train(["hello"], hooks=create_crash_hooks(StepStage.COMMITTED))
     assert (len(phone.list_saved_steps()), phone.list_phone_updates()) == (1, [])
     assert phone.train(None).acknowledged_step_count == EPOCH_COUNT
-    assert [event.epoch_index for event in phone.read_events(CommitEvent)] == [0, 1, 2]
-    assert phone.list_covered_step_indexes() == [1, 2]
+    assert [event.epoch_index for event in phone.read_events(CommitEvent)] == [0, 0, 1, 2]
+    assert phone.list_covered_step_indexes() == [0, 1, 2]
 
 
-def test_lost_receipts_of_concurrent_steps_are_recovered_without_another_upload(phone, monkeypatch):
+def test_lost_receipts_of_concurrent_steps_are_recovered_and_each_step_is_replayed_once(phone, monkeypatch):
     send_request = ShardClient.send_request
     all_saved = asyncio.Barrier(LOST_RECEIPT_COUNT)
     lost_indexes = set(range(LOST_RECEIPT_COUNT))
@@ -90,7 +90,8 @@ def test_lost_receipts_of_concurrent_steps_are_recovered_without_another_upload(
     assert len(saved) == result.planned_step_count
     assert sorted((event.step_index, event.attempt_id) for event in phone.read_events(ReceiptEvent)) == saved
     commit_indexes = [event.step_index for event in phone.read_events(CommitEvent)]
-    assert sum(index < LOST_RECEIPT_COUNT for index in commit_indexes) == LOST_RECEIPT_COUNT
+    assert sum(index < LOST_RECEIPT_COUNT for index in commit_indexes) == 2 * LOST_RECEIPT_COUNT
+    assert phone.list_covered_step_indexes() == list(range(len(saved)))
     assert_run_verifies(phone.harness)
 
 

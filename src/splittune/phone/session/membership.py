@@ -23,7 +23,7 @@ from splittune.phone.state.checkpoint import (
 )
 from splittune.phone.state.phone_state import is_same_deployment
 from splittune.phone.state.withdrawals import read_withdrawals, record_confirmation
-from splittune.phone.step.runner import record_receipt
+from splittune.phone.step.runner import may_replay, record_receipt
 from splittune.phone.storage import report_storage_errors
 from splittune.protocol.messages import (
     MAX_LIST_LENGTH,
@@ -101,6 +101,8 @@ class MembershipClient:
             # An earlier release saved these steps.
             state.identity.assume_lost_ids()
         run.record_listing(steps, is_final, bool(state.listed_messages))
+        if may_replay(context):
+            run.plan_replays(steps)
         for step in steps:
             record_receipt(context, step)
         await self._confirm_withdrawals()

@@ -82,7 +82,7 @@ class TrainingSession:
     def has_pending_update(self) -> bool:
         """Whether another session must send a phone update, even if no step is left."""
         has_ended = self._progress.is_run_closed or self._context.run.record.is_text_erased
-        return not (self._outbox.is_empty or has_ended or self._progress.is_membership_ended)
+        return self._has_unsent_gradient() and not (has_ended or self._progress.is_membership_ended)
 
     def run_until_stopped(self, stop_event: StopEvent | None) -> None:
         """The event loop has its own thread, because the caller's may run another, as in a notebook."""
@@ -141,7 +141,7 @@ class TrainingSession:
                 ):
                     # With a wrong clock, even a finished phone could never learn that the run has closed.
                     raise
-                has_update = not self._outbox.is_empty and self._membership.accepts_updates
+                has_update = self._has_unsent_gradient() and self._membership.accepts_updates
                 if self.is_finished and not (has_update or self._context.state.identity.unconfirmed_batches):
                     # The request only asked for the run's state.
                     return
@@ -281,6 +281,9 @@ class TrainingSession:
             reply = await self._membership.leave_run(reason, update)
         if update and (refusal := outbox.accept_reply(update, reply)):
             raise refusal
+
+    def _has_unsent_gradient(self) -> bool:
+        return not self._outbox.is_empty or bool(self._context.run.list_replayed_batch_ids())
 
     def _read_samples(self, batch_id: bytes) -> list[Sample]:
         return self._context.build_samples(self._context.run.read_text(batch_id))

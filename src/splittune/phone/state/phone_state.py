@@ -330,10 +330,7 @@ class PhoneState:
     def _read_identity(self, marker: files.Marker | None) -> Identity:
         if not self.database.is_empty:
             return self.database.read_record("identity", b"", Identity)
-        names = (
-            files.LOST_DATABASE_FILE_NAME,
-            *([files.CREATED_FILE_NAME] * has_withdrawals(self.directory)),
-        )
+        names = (files.LOST_DATABASE_FILE_NAME, files.CREATED_FILE_NAME)
         is_lost = any((self.directory / name).exists() for name in names)
         identity = Identity(former_role="train" if is_lost or has_withdrawals(self.directory) else "auto")
         if marker is not None and marker.format_version == files.STATE_FORMAT_VERSION:

@@ -122,6 +122,10 @@ class BatchRecord(msgspec.Struct, kw_only=True, omit_defaults=True):
     saved_epoch_count: int = 0
     saved_time: int = 0
     """Unix seconds at which the phone learned of the last saved epoch."""
+    replay_step_index: int | None = None
+    """Of the last saved epoch, until its cut gradient is in a sum, or a replay has been tried."""
+    is_reduced: bool = False
+    """It has lost a message since the last `join`, so a newly listed step may have had other tokens."""
     has_strings: bool = True
     """Whether a message has no ID, so that no checkpoint covers it."""
     is_skipped: bool = False

@@ -5,6 +5,7 @@ import secrets
 import time
 from collections.abc import Iterable, Mapping, Sequence
 
+from splittune.config.phone import MAX_PIPELINE_DEPTH
 from splittune.phone.data.dataset import Segment, join_copy_counts, list_samples
 from splittune.phone.state.database import Database
 from splittune.phone.state.records import (
@@ -201,6 +202,7 @@ class PhoneRun:
     def drop_derived_data(self, batch_id: bytes) -> None:
         """Call for a batch that has lost a message. The next request deletes the shard's references."""
         self.record.dictionary_key = create_key()
+        self.batches[batch_id].replay_step_index, self.batches[batch_id].is_reduced = None, True
         self.stage_sums(total for total in self.read_sums() if batch_id not in total.batch_ids)
         if self.progress.used_shard_ids:
             self.progress.dropped_batch_ids.add(batch_id)
@@ -261,6 +263,8 @@ class PhoneRun:
         if (new_epoch_count := step.epoch_index + 1 - batch.saved_epoch_count) > 0:
             batch.saved_epoch_count += new_epoch_count
             batch.saved_time = int(time.time())
+            if batch.replay_step_index != step.receipt.step_index:
+                batch.replay_step_index = None
             self.record.saved_token_count += new_epoch_count * batch.token_count
             progress.last_receipt = step.receipt
         progress.highest_shard_version = _select_highest(progress.highest_shard_version, shard_version)
@@ -269,6 +273,25 @@ class PhoneRun:
 
     def record_cut_gradient(self) -> None:
         self.progress.has_open_session = True
+
+    def list_replayed_batch_ids(self) -> list[bytes]:
+        return [
+            key for key, batch in self.list_planned_batches().items() if batch.replay_step_index is not None
+        ]
+
+    def plan_replays(self, steps: Sequence[ListedStep]) -> None:
+        """Call before `record_saved_step` for the steps of a `join`. An unknown one has no gradient."""
+        unknown = [
+            step for step in steps if step.epoch_index >= self.batches[step.batch_id].saved_epoch_count
+        ]
+        # More than can be in flight are those of a restore's lost sessions, which have sent their updates.
+        for step in unknown if len(unknown) <= MAX_PIPELINE_DEPTH else ():
+            batch = self.batches[step.batch_id]
+            batch.replay_step_index = (
+                step.receipt.step_index if batch.has_text and not batch.is_reduced else None
+            )
+        for batch in self.batches.values():
+            batch.is_reduced = False
 
     def record_session_end(self) -> None:
         if self.progress.has_open_session:

@@ -13,6 +13,8 @@ class Step(NamedTuple):
     epoch_index: int
     batch_id: bytes
     token_count: int
+    is_replay: bool = False
+    """The step is saved, and is repeated only for its cut gradient (journal/phone-updates.md)."""
 
 
 class StepPlan:
@@ -78,14 +80,22 @@ class StepPlan:
         steps: list[Step] = []
         while self._queue and len(steps) < max_count:
             epoch_index, _, batch_id = heapq.heappop(self._queue)
+            batch = self._run.batches[batch_id]
+            if batch.replay_step_index is not None:
+                steps.append(
+                    Step(batch.replay_step_index, epoch_index, batch_id, batch.token_count, is_replay=True)
+                )
+                continue
             unused_index = max([self._run.progress.next_step_index - 1, *self._step_indexes.values()]) + 1
             index = self._step_indexes.setdefault(batch_id, unused_index)
-            steps.append(Step(index, epoch_index, batch_id, self._run.batches[batch_id].token_count))
+            steps.append(Step(index, epoch_index, batch_id, batch.token_count))
         return steps
 
     def release_batch(self, batch_id: bytes) -> None:
         epoch_index = self._run.batches[batch_id].saved_epoch_count
-        if epoch_index < self._epoch_limits[batch_id]:
+        if self._run.batches[batch_id].replay_step_index is not None:
+            heapq.heappush(self._queue, (epoch_index - 1, -1.0, batch_id))
+        elif epoch_index < self._epoch_limits[batch_id]:
             sort_key = random.Random(f"{self._order_seeds[batch_id]} {epoch_index}").random()
             heapq.heappush(self._queue, (epoch_index, sort_key, batch_id))
 

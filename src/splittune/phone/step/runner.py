@@ -38,6 +38,10 @@ async def run_step(
     step, run, hooks = attempt.step, context.run, context.hooks
     compute = context.workers.run_computation
     computation = PhoneComputation(context.runtime, attempt.batch, attempt.adapters, attempt.coder_context)
+    if step.is_replay:
+        # One try, so that a replay which cannot succeed delays no other step.
+        run.batches[step.batch_id].replay_step_index = None
+        run.try_commit()
     hooks.observe_samples(attempt.samples)
     hooks.observe_stage(StepStage.ADMITTED)
 
@@ -88,7 +92,15 @@ async def run_step(
     hooks.observe_stage(StepStage.COMMITTED)
     if reply.frame:
         run.record_cut_gradient()
-    record_receipt(context, ListedStep(reply.receipt, step.batch_id, step.epoch_index), reply.shard_version)
+    if step.is_replay:
+        context.plan.start_times.pop((step.batch_id, step.epoch_index), None)
+        context.retries.record_success(time.monotonic())
+    else:
+        if reply.frame and may_replay(context):
+            run.batches[step.batch_id].replay_step_index = step.step_index
+        record_receipt(
+            context, ListedStep(reply.receipt, step.batch_id, step.epoch_index), reply.shard_version
+        )
 
     # The phone's backward pass. If an earlier attempt was saved, the batch's reference stays unchanged.
     is_saved_attempt = reply.receipt.attempt_id == attempt.offer.attempt_id
@@ -116,6 +128,11 @@ async def run_step(
     hooks.observe_stage(StepStage.REFERENCE_STORED)
     await outbox.add_gradient(attempt, result.adapter_gradient, reply.weighted_token_count)
     return computation.compute_seconds
+
+
+def may_replay(context: SessionContext) -> bool:
+    """A private run refuses a phone whose step is in the open round, or that has reached its limit."""
+    return not context.runtime.settings.training.differential_privacy.is_enabled
 
 
 def record_receipt(

@@ -142,10 +142,11 @@ class StepScheduler:
             return None
         self._is_admitting = True
         in_flight_steps = [step.attempt.step for step in self._steps.values() if not step.is_saved]
+        new_steps = [step for step in in_flight_steps if not step.is_replay]
         return self.admissions.build_admission(
             steps,
-            self._plan.remaining_token_count - sum(step.token_count for step in in_flight_steps),
-            self._context.run.remaining_step_count - len(in_flight_steps),
+            self._plan.remaining_token_count - sum(step.token_count for step in new_steps),
+            self._context.run.remaining_step_count - len(new_steps),
             len(in_flight_steps),
         )
 

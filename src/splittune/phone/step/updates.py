@@ -1,6 +1,6 @@
 """The phone's updates: adapter gradients summed over saved steps, until a shard acknowledges them.
 
-They are stored after each step, so a kill loses only the gradients of the steps in flight.
+They are stored after each step, so after a kill only the steps in flight need a replay.
 """
 
 import asyncio
@@ -46,16 +46,20 @@ class UpdateOutbox:
     ) -> None:
         """Add a saved step's gradient. The sum closes when it is full or spans two versions, and at None."""
         step = attempt.step
+        self._context.run.batches[step.batch_id].replay_step_index = None
         if gradient is None:
             # The schedule of the phone's adapters is complete.
             await self.close_sum()
             return
-        total = self._open_sum
+        # The ledger refuses a whole sum if another update covers one of its steps, as it may a replay.
+        total = None if step.is_replay else self._open_sum
         if total is None:
-            total = self._open_sum = GradientSum(
-                gradient=gradient.tobytes(), version_number=attempt.version_number
-            )
+            total = GradientSum(gradient=gradient.tobytes(), version_number=attempt.version_number)
             self._sums.append(total)
+            if step.is_replay:
+                self._closed_sums.append(total)
+            else:
+                self._open_sum = total
         else:
             total.gradient = (np.frombuffer(total.gradient, np.float32) + gradient).tobytes()
         total.batch_ids.add(step.batch_id)
@@ -73,6 +77,8 @@ class UpdateOutbox:
         is_stale = attempt.version_number > total.version_number
         if is_full or is_stale or self._context.run.expects_kill:
             await self.close_sum()
+        elif step.is_replay:
+            await self.encode_closed_sums()
 
     async def close_sum(self) -> None:
         """Turn the open sum, if any, into an update."""
