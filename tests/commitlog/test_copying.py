@@ -8,6 +8,7 @@ import pytest
 from splittune.commitlog import LogFollower, copy_log, find_last_record, read_blob, repair_log, write_blob
 from splittune.commitlog.leader import COLLECTION_INTERVAL_SECONDS
 from splittune.errors import LogNotFoundError, ObjectLostError, StoreUnavailableError
+from splittune.objects.postgresql_connections import POOL_SIZE
 from tests.commitlog.network import PREFIX, Network, get_links, on_virtual_clock
 from tests.commitlog.state import RecordList
 from tests.commitlog.test_log import commit_records, read_records, start_leader
@@ -68,6 +69,34 @@ async def test_copy_that_takes_five_minutes_completes_in_one_pass_beside_rounds(
     rounds.cancel()
     remaining_names = network.list_names()
     assert not any("pinned" in name or name in transferred_names for name in remaining_names)
+
+
+@on_virtual_clock
+async def test_slow_reads_leave_a_connection_for_the_pins():
+    async def wait_for_connection(operation, name):
+        async with connections:
+            if operation == "get_object" and "/blobs/" in name:
+                read_names.append(name)
+                await asyncio.sleep(100)
+
+    network, connections, read_names = Network(1), asyncio.Semaphore(POOL_SIZE), []
+    rounds = asyncio.create_task(replace_blobs_and_snapshots(await start_leader(network), RecordList()))
+    await asyncio.sleep(60)
+    get_links(source := network.connect())[0].before_request = wait_for_connection
+    await copy_log(source, Network(1).connect())
+    rounds.cancel()
+    assert len(read_names) == LIVE_BLOB_COUNT
+
+
+@on_virtual_clock
+async def test_slow_restore_writes_nothing_to_its_backup():
+    network, backup, restored = Network(1), Network(1), Network(1).connect()
+    await create_log_with_blob(network)
+    await copy_log(network.connect(), backup.connect())
+    names = backup.list_names()
+    limit_transfers(restored, "put_object", 60)
+    await copy_log(backup.connect(), restored)
+    assert backup.list_names() == names
 
 
 @on_virtual_clock

@@ -41,7 +41,8 @@ from splittune.errors import (
     StoreUnavailableError,
 )
 
-CONCURRENT_BLOB_COUNT = 8
+CONCURRENT_BLOB_COUNT = 6
+"""Fewer than the connections to a database, so that a pin never waits for a transfer."""
 MAX_BLOB_ROUND_COUNT = 20
 
 
@@ -91,7 +92,7 @@ async def copy_log(
         if (position := manifest.chain.position) and not follower.contains_position(position):
             follower.add_watermark(position)
             await advance_position()
-        await _run_concurrently(copy_object, manifest.part_names, snapshots.PART_PREFETCH_COUNT)
+        await _run_concurrently(copy_object, manifest.part_names, CONCURRENT_BLOB_COUNT)
         return manifest
 
     async with pin.keep_renewed():

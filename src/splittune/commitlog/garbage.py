@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from splittune.commitlog import packs, pins, snapshots
+from splittune.commitlog import packs, snapshots
 from splittune.commitlog.chain import find_epoch
 from splittune.commitlog.format import (
     BLOB_PREFIX,
@@ -16,6 +16,7 @@ from splittune.commitlog.format import (
     LOG_PREFIX,
     PACK_PREFIX,
     PARTIAL_SUFFIX,
+    PIN_MARKER,
     SNAPSHOT_PREFIX,
     find_history_epoch,
     format_claim_name,
@@ -79,9 +80,12 @@ class GarbageCollector:
         is_complete &= await self._collect_partial_packs(immediately)
         inventory = await _list_inventory(self._stores, SNAPSHOT_PREFIX)
         obsolete_names = snapshots.select_obsolete_names(_merge_names(inventory))
-        pinned_index = pins.find_pinned_index(self._pin_names)
+        pinned_index = self._find_pinned_index()
         obsolete_names = {name for name in obsolete_names if parse_index(name) > pinned_index}
         return await self._delete_garbage(inventory, obsolete_names) and is_complete
+
+    def _find_pinned_index(self) -> int:
+        return max(map(parse_blob_index, self._pin_names), default=-1)
 
     async def _collect_blobs(self, immediately: bool) -> bool:
         leader = self._leader
@@ -90,7 +94,7 @@ class GarbageCollector:
         self._stores.suspect_names += sorted(expected_names - _merge_names(inventory))
         if immediately:
             await leader.commit()
-        pin_names = pins.select_pins(_merge_names(inventory))
+        pin_names = {name for name in _merge_names(inventory) if PIN_MARKER in name}
         expired_pin_names = pin_names if immediately else pin_names & self._pin_names
         self._pin_names = set() if immediately else pin_names
         unreferenced = _merge_names(inventory) - self._chain.live_blobs - pin_names
@@ -101,7 +105,7 @@ class GarbageCollector:
         deletable = {name for name in unreferenced if parse_blob_index(name) < leader.blob_floor_index}
         if not immediately:
             deletable &= self._previous_unreferenced_blobs
-        pinned_index = pins.find_pinned_index(self._pin_names)
+        pinned_index = self._find_pinned_index()
         deletable = {name for name in deletable if parse_blob_index(name) > pinned_index} | expired_pin_names
         self._previous_unreferenced_blobs, self._previous_index = unreferenced, leader.position.index
         return await self._delete_garbage(inventory, deletable) and self._stores.is_all(inventory)

@@ -7,9 +7,10 @@ therefore writes new ones continuously. It must still handle a deletion, since i
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 
-from splittune.commitlog.format import PIN_MARKER, create_pin_name, parse_blob_index
+from splittune.commitlog.follower import read_tip
+from splittune.commitlog.format import create_pin_name
 from splittune.commitlog.store_set import StoreSet
 from splittune.errors import SplittuneError
 
@@ -24,10 +25,13 @@ class Pin:
         self.index = MAX_INDEX
         """The leader retains the blobs and snapshots whose names have at most this index."""
         self._stores = stores
+        self._has_leader = False
         self._tasks: set[asyncio.Task[None]] = set()
 
     @contextlib.asynccontextmanager
     async def keep_renewed(self) -> AsyncIterator["Pin"]:
+        # Later, a reply may wait behind the reader's transfers.
+        await self._check_for_leader()
         renewals = asyncio.create_task(self._renew_periodically())
         try:
             yield self
@@ -43,16 +47,15 @@ class Pin:
             self._tasks.add(task := asyncio.create_task(self._write_pin()))
             task.add_done_callback(self._tasks.discard)
 
+    async def _check_for_leader(self) -> bool:
+        """No server has claimed a backup, so nothing deletes from it, and it stays unchanged."""
+        with contextlib.suppress(SplittuneError):
+            self._has_leader |= bool((await read_tip(self._stores)).address)
+        return self._has_leader
+
     async def _write_pin(self) -> None:
         try:
-            await self._stores.write_object(create_pin_name(self.index), b"")
+            if self._has_leader or await self._check_for_leader():
+                await self._stores.write_object(create_pin_name(self.index), b"")
         except SplittuneError as error:
             logger.debug("a pin was not stored, as in a read-only store: %s", error)
-
-
-def select_pins(blob_names: Iterable[str]) -> set[str]:
-    return {name for name in blob_names if PIN_MARKER in name}
-
-
-def find_pinned_index(pin_names: Iterable[str]) -> int:
-    return max(map(parse_blob_index, pin_names), default=-1)
