@@ -19,6 +19,9 @@ Found by a model's review of 72c04c1f, and the last row by a model as tester.
 | A deadline | Safety would rest on clocks |
 | **The sender names the last command** | Chosen. It costs one more round trip, and an entry also for a command that changes nothing. |
 
+A model as tester broke the first version, which kept only the last ID. A `pause` whose reply was lost could not tell that it had been applied once a `resume` followed, and was sent again.
+The ledger now keeps 64 IDs, and the fallback to the store uses the ID that the shards got.
+
 A shard's halt names the deployment's generation, so a late one does not undo a recovery.
 
 ## Open

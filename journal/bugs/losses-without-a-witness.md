@@ -14,6 +14,17 @@ In the last case, the leader wrote its newest entry into the backup before it no
 A follower would have filled the gap from its memory. The former leader now does the same with the chain that it had committed, but only if the log does not load. Doing it always lost: it also puts back
 a round whose version is gone, where the backup alone would continue. Test: `test_only_aggregator_fills_the_gap_that_it_leaves_in_a_backup`.
 
+A model as tester then showed that the usual case still put back such a round. `restore` of a complete backup under a running leader exited 0, but the latest version was lost, and `recover` halted the run.
+
+| Option | Why not, or why |
+| --- | --- |
+| Continue from the backup's last entry | Exact, but the scrubber, each claimant and `restore` would have to agree not to fill the gap, and an emptied store is refilled before the backup arrives |
+| Undo the round | The collector deletes its sums meanwhile |
+| **Keep the blobs too** | Chosen. Once acknowledgements pause for 0.5 s, the leader reads the live blobs that were added after the last one, up to 256 MiB, and writes any of them again that is lost. |
+
+It fails if the store is replaced within about a second of that round, or if the leader dies after it has written into the replacement. Stopping all aggregators, emptying the store and restoring again then works.
+Test: `test_round_after_a_complete_backup_survives_its_restore_under_the_leader`.
+
 ## Why the rest has no fix
 
 Take two histories. In the first, the servers stop, and later start again. In the second, they acknowledge more steps, stop, and every copy of those entries and every watermark returns to the earlier state.

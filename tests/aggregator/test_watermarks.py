@@ -8,6 +8,7 @@ import pytest
 
 from splittune.config.store_url import get_store_directory
 from splittune.errors import RefusalError, StoreUnavailableError
+from splittune.ledger.client import Ledger
 from splittune.ledger.opening import open_ledger
 from splittune.ledger.records import RunState, Stream
 from splittune.ledger.rotations import Rotation, SecretKind
@@ -226,3 +227,30 @@ def test_shard_that_halted_an_old_copy_does_not_halt_the_intact_store(access, tm
                 await asyncio.wait_for(following, 60)
 
     run_with_servers(access, scenario, optimizers={})
+
+
+def test_round_after_a_complete_backup_survives_its_restore_under_the_leader(access, tmp_path):
+    """The leader puts the round's entry back, after which the backup's sums count as applied."""
+    directory, backup = get_store_directory(access.store.url), select_store(access, tmp_path / "backup")
+
+    async def scenario(servers):
+        server = servers.get_leader()
+        await servers.aggregators.commit_submission(build_steps_submission([0]))
+        await asyncio.to_thread(back_up_run, access, backup.store)
+        earlier_names = set(server._node.leader.chain.live_blobs)
+        await run_as_command(access, commit_round)
+        added_names = server._node.leader.chain.live_blobs - earlier_names
+        await wait_for_condition(lambda: added_names <= server._retained_blobs.contents.keys())
+        for index in range(3):
+            await servers.store.call_ledger(Ledger.announce_next_run, str(index))
+        directory.rename(tmp_path / "lost")
+        (tmp_path / "backup").rename(directory)
+        await wait_for_condition(
+            lambda: all((directory / RUN_ID.hex() / name).exists() for name in added_names)
+        )
+        await wait_for_condition(lambda: server.leadership and not server._node.lost_names)
+        assert await servers.aggregators.commit_submission(build_steps_submission([1])) == [build_receipt()]
+
+    run_with_servers(access, scenario, optimizers={})
+    with open_ledger(access.store, RUN_ID) as ledger:
+        assert ledger.read_adapters().shard_version_number == 1

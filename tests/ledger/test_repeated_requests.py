@@ -1,12 +1,14 @@
 """Any request can arrive twice, at once or after later ones."""
 
+import asyncio
 import contextlib
 
 import pytest
 
-from splittune.errors import SplittuneError
+from splittune.errors import NotLeaderError, SplittuneError
 from splittune.ledger.client import Ledger
 from splittune.ledger.connection import StandaloneConnection
+from splittune.ledger.node import LedgerNode
 from splittune.ledger.opening import open_node
 from splittune.ledger.operations import OPERATIONS, OperationKind, deployment
 from splittune.ledger.operations.routing import apply_in_order
@@ -124,3 +126,19 @@ def test_late_plan_does_not_replace_a_later_one(ledger):
     ledger.enrol_phone(PHONE_IDS[0], False, PLANNED_TOKEN_COUNT)
     ledger.report_plan(PHONE_IDS[0], 2 * PLANNED_TOKEN_COUNT)
     assert ledger.connection.unsafe_names == set()
+
+
+def test_command_whose_reply_is_lost_is_not_applied_again_after_a_later_one(ledger, monkeypatch):
+    call = LedgerNode.call
+
+    async def lose_reply(node, *arguments, **options):
+        result = await call(node, *arguments, **options)
+        if node.state.runs[RUN_ID].run.lifecycle.state is RunState.PAUSED:
+            monkeypatch.undo()
+            await asyncio.to_thread(ledger.set_run_state, RunState.OPEN)
+            raise NotLeaderError("the reply is lost")
+        return result
+
+    monkeypatch.setattr(LedgerNode, "call", lose_reply)
+    ledger.set_run_state(RunState.PAUSED)
+    assert LedgerNode.call is call and ledger.read_status().state is RunState.OPEN

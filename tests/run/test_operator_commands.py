@@ -9,9 +9,11 @@ import msgspec
 import pytest
 
 from splittune.cli.init import read_previous_run
+from splittune.cli.main import build_parser
 from splittune.errors import (
     ConfigurationError,
     FrameError,
+    ShardUnreachableError,
     StoreUnavailableError,
 )
 from splittune.ledger.records import RunState
@@ -152,3 +154,19 @@ def test_server_with_an_edited_manifest_exits(run, tmp_path_factory, command):
         arguments = build_command(command, run.path, *(options if command == "shard" else ()))
         result = subprocess.run(arguments, capture_output=True, text=True, timeout=120, check=False)
     assert result.returncode == 2 and "manifest.json differs" in result.stderr, result.stderr
+
+
+def test_action_that_a_silent_shard_has_applied_is_not_applied_again_through_the_store(run, monkeypatch):
+    def apply_and_lose_reply(shard_urls, ssl_context, admin_secret, request):
+        with run.open_ledger() as ledger:
+            reply = asyncio.run(apply_admin_action(LocalStoreClient(ledger), request))
+            if reply.last_command_id != request.command_id:
+                return reply
+            ledger.set_run_state(RunState.OPEN)
+        raise ShardUnreachableError("the reply is lost")
+
+    monkeypatch.setattr("splittune.cli.admin_client._send_to_first_shard", apply_and_lose_reply)
+    arguments = build_parser().parse_args(["admin", str(run.path), "pause"])
+    arguments.run_command(arguments)
+    with run.open_ledger() as ledger:
+        assert ledger.read_status().state is RunState.OPEN

@@ -14,6 +14,7 @@ from splittune.aggregator.api import AggregatorApi
 from splittune.aggregator.following import Following
 from splittune.aggregator.leadership import Leadership
 from splittune.aggregator.resumption import Resumption
+from splittune.aggregator.retained_blobs import RetainedBlobs
 from splittune.aggregator.served_run import LoadRun, ServedRun
 from splittune.commitlog.chain import Chain
 from splittune.commitlog.restart import fill_gap
@@ -102,6 +103,7 @@ class AggregatorServer:
         send_batch = functools.partial(self._leader.call_method, aggregation.CALL_OPERATIONS)
         self._relay = CallBatcher(send_batch, RELAY_SENDER_COUNT, RELAY_INTERVAL_SECONDS)
         self._following = Following(self._leader, random.Random())
+        self._retained_blobs = RetainedBlobs()
         self._resumption = Resumption(self._stores, watermark)
         self._loss: Exception | None = None
         """Why the log cannot be loaded, if it is missing or damaged."""
@@ -151,7 +153,10 @@ class AggregatorServer:
             logger.info("the aggregator serves at %s", contact.url)
             sweeps = map(self._sweep_references, open_cache_stores(self._access.store))
             resumption = self._resumption.run(self._lacks_position)
-            await run_until_first_ends(self._hold_role(contact), self._serve_runs(), resumption, *sweeps)
+            retention = self._retained_blobs.run(lambda: self._node)
+            await run_until_first_ends(
+                self._hold_role(contact), self._serve_runs(), resumption, retention, *sweeps
+            )
 
     async def _sweep_references(self, store: CacheStore) -> None:
         """The leader does it, because shards may not run for many hours."""

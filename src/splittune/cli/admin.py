@@ -127,12 +127,14 @@ def run_command(arguments: argparse.Namespace) -> None:
 def _send_action(run: "RunDirectory", arguments: argparse.Namespace) -> None:
     from splittune.cli.admin_client import send_admin_request
     from splittune.files import read_text_file
+    from splittune.ledger.connection import call_in_order
+    from splittune.ledger.ordering import create_command_id
     from splittune.protocol.messages import AdminRequest
     from splittune.run.admin_actions import DRAIN_ACTION, select_operation
     from splittune.run.revocation_records import PHONE_KIND, record_revoked_values
 
     run_id = arguments.run_id or run.bundle.run_id
-    request = AdminRequest(arguments.action, getattr(arguments, "target", ""), run_id)
+    request = AdminRequest(arguments.action, getattr(arguments, "target", ""), run_id, create_command_id())
     try:
         send_admin_request(
             [arguments.shard_url] if arguments.shard_url else run.bundle.shard_urls,
@@ -151,7 +153,7 @@ def _send_action(run: "RunDirectory", arguments: argparse.Namespace) -> None:
         operation, values = select_operation(request)
         run.upgrade_store()
         with run.open_ledger() as ledger:
-            ledger.connection.call(operation, run_id, *values)
+            call_in_order(ledger.connection, operation, run_id, values, request.command_id)
     if arguments.action == "revoke-phone":
         record_revoked_values(run, PHONE_KIND, [bytes.fromhex(arguments.target)])
     print(f"{arguments.action}: done")

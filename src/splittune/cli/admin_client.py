@@ -31,7 +31,7 @@ def send_admin_request(
         ordered = replace(request, command_id=order.command_id, previous_command_id=order.previous_id)
         return _send_to_first_shard(remaining_urls, ssl_context, admin_secret, ordered).last_command_id
 
-    send_in_order(send_command)
+    send_in_order(send_command, request.command_id)
 
 
 def _send_to_first_shard(

@@ -122,8 +122,7 @@ class StandaloneConnection(NodeConnection):
     def call(self, operation: Operation[..., Any], run_id: bytes, *args: Any) -> Any:
         if not operation.is_ordered:
             return super().call(operation, run_id, *args)
-        encoded = operation.encode_arguments(run_id, args)
-        return send_in_order(lambda order: self.call(apply_in_order, run_id, order, operation.name, encoded))
+        return call_in_order(self, operation, run_id, args)
 
     async def call_operation(
         self, operation: Operation[..., Result], run_id: bytes, args: Sequence[Any]
@@ -172,6 +171,18 @@ class StandaloneConnection(NodeConnection):
                 task.cancel()
             await asyncio.wait(tasks)
         await self._loop.shutdown_asyncgens()
+
+
+def call_in_order(
+    connection: Connection,
+    operation: Operation[..., None],
+    run_id: bytes,
+    args: Sequence[Any],
+    command_id: bytes = b"",
+) -> None:
+    """`command_id` is that of a command which may already have been applied."""
+    call = (operation.name, operation.encode_arguments(run_id, args))
+    send_in_order(lambda order: connection.call(apply_in_order, run_id, order, *call), command_id)
 
 
 async def _get_next_batch(batches: AsyncGenerator[list[bytes], None]) -> list[bytes]:
