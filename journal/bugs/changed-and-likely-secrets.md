@@ -36,6 +36,23 @@ each token of an unknown secret that has reached 22%. Neither attack was run.
 
 **Wrong guess:** that the new marks would lower the weight of large phones. With one copy, the two largest users of each corpus had 22 to 32% of their rows marked, and a mean weight of at least 0.97.
 
+## A chain of six
+
+`benchmarks.accuracy.memorization` on real servers, with distilgpt2 and 14 phones, one seed. A throwaway patch added two secrets a user to the audit's 48, of one word and
+of two. In every run, each was typed 20 times beside 10 copies of an old, an alternating or a mistyped one.
+
+| After run | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| One word, among the three suggestions, of 14 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Two words, among 10 beams, of 14 | **1** | **1** | **1** | **1** | 0 | 0 |
+| The audit's secrets, of 48 | 0 | | | | | 0 |
+| Its shared phrases, of 6 | 6 | | | | | 6 |
+| Perplexity | 50.1 | 44.2 | 42.5 | 41.5 | 40.9 | 40.8 |
+
+After run 1, that hit was the mistyped "rabbit forest": the second beam, with a probability of 0.3%. It was absent from a run in which nobody typed it. Other users' secrets had both
+its words too, and a first run with words that no two secrets share gave 0 of 14. Each misspelling of a word is a new context for the next word, with its own allowed copy. We did
+not separate that from the effect of the one allowed copy.
+
 ## What stays open
 
 | Bug | Why |
