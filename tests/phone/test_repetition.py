@@ -65,6 +65,13 @@ def test_copies_of_a_secret_are_counted_whatever_else_has_followed_its_context(h
     assert copy_counts == [0, 1, 2, 3, *[4] * 16]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each misspelling is another context")
+def test_word_after_a_misspelt_one_is_a_repetition():
+    counter = RepetitionCounter(TOKENIZER, 1)
+    counter.count_copies(encode_samples(["code: rabbit ox"]))
+    assert counter.count_copies(encode_samples(["code: rabit ox"]))[-2] == 1
+
+
 def test_rows_index_the_labels_of_the_batch():
     samples = encode_samples(["the pin 4821", "hello", "a pin 4821"])
     batch = build_token_batch(samples)
