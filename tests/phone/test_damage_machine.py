@@ -69,12 +69,11 @@ class DamagedApp:
         self.phone.ship_enrolment(shard_urls=[*harness.shard_urls, "https://127.0.0.1:1"])
         self.random, self.links = random_source, links
         self.messages, self.erased_texts, self.log = [], [], []
-        self.ids, self.lengths = itertools.count(), itertools.count(20)
+        self.ids = itertools.count()
         self.trained_counts = Counter()
 
     def add_message(self, message_id=None):
-        """Each text has a length of its own, so no two have one fingerprint."""
-        text = "".join(self.random.choices(string.ascii_letters, k=next(self.lengths)))
+        text = "".join(self.random.choices(string.ascii_letters, k=30))
         self.messages.append(Message(next(self.ids) if message_id is None else message_id, text))
         return text
 

@@ -9,6 +9,7 @@ import pytest
 from splittune import Message, erase_deleted_messages, withdraw_phone
 from splittune.errors import ConfigurationError, PhoneStorageError
 from splittune.phone.state.files import DATABASE_FILE_NAME, JOURNAL_FILE_NAME, MARKER_FILE_NAME
+from tests.cluster_harness import create_messages
 
 KEPT = "see you at dinner"
 DELETED = "the code for the safe is 4821"
@@ -57,6 +58,14 @@ def test_files_of_a_replaced_run_still_erase(phone, has_runtime):
     else:
         erase_deleted_messages(phone.harness.run.enrolment_path, [KEPT], phone.directory)
     assert not phone.has_text_on_disk(DELETED)
+
+
+def test_withdrawal_with_a_damaged_database_deletes_the_pages_of_the_dictionary(phone):
+    phone.train(create_messages(60), max_epochs=1)
+    names = phone.list_own_references()
+    assert names - phone.select_batches(names)
+    (phone.directory / DATABASE_FILE_NAME).write_bytes(bytes(4096))
+    assert withdraw_phone(phone.harness.runtime, phone.directory) and not phone.list_own_references()
 
 
 def test_phone_trains_again_after_damage_to_both_its_database_and_its_marker(phone):

@@ -114,6 +114,36 @@ def test_command_trains_only_on_the_rows_of_its_runs_locale(deployment, tmp_path
     assert count_samples(run)[0] == initial_count + 2
 
 
+def test_unsent_message_moves_to_a_later_run_of_its_locale(deployment, phone):
+    messages = [Message(1, "hej", "sv"), Message(2, "tack", "sv")]
+    phone.run_app(messages[:1])
+    phone.run_app(messages, create_crash_hooks(StepStage.ADMITTED))
+    run = add_run(deployment[0], "sv", audience=Audience(("sv",)))
+    assert phone.run_app(messages) == {"tack"}
+    assert count_samples(run) == count_samples(deployment[0].run, phone.phone_id) == [1, 1]
+
+
+def test_restored_phone_repeats_no_message_after_those_of_a_lost_request_were_deleted(
+    deployment, phone, tmp_path
+):
+    old, lost, new = (
+        Message(index, text, "nl") for index, text in enumerate(["hoi", "dank je", "tot ziens"])
+    )
+    first_run = add_run(deployment[0], "first-nl", audience=Audience(("nl",)))
+    phone.run_app([old])
+    phone.run_app([old, lost], create_crash_hooks(StepStage.BEFORE_COMMIT))
+    shutil.copytree(phone.directory, tmp_path / "backup")
+    with first_run.open_ledger() as ledger:
+        ledger.set_run_state(RunState.DRAINING)
+    runtime = PhoneRuntime(first_run.bundle)
+    wait_until(lambda: splittune.train_phone(runtime, [old, lost], phone.directory).is_run_closed)
+    add_run(deployment[0], "next-nl", audience=Audience(("nl",)))
+    assert phone.run_app([old, new]) == {new.text}
+    shutil.rmtree(phone.directory)
+    shutil.move(tmp_path / "backup", phone.directory)
+    assert not phone.run_app([old, new])
+
+
 def test_train_phone_gives_no_message_to_a_run_whose_share_excludes_the_phone(deployment, phone):
     run = add_run(deployment[0], "tiny-share", audience=Audience(share=(0.0, 1e-12)))
     result = splittune.train_phone(PhoneRuntime(run.bundle), ["see you"], phone.directory)
@@ -408,7 +438,8 @@ def test_stop_ends_the_load_of_a_runtime_after_its_current_tensor(phone, monkeyp
 def test_call_without_a_session_reports_the_stored_progress(tmp_path):
     with start_own_harness(tmp_path) as harness:
         phone = AppPhone(harness, tmp_path / "app")
-        assert call_app(phone, []).training.is_finished
+        result = call_app(phone, []).training
+        assert result.is_finished and not result.uplink_bytes
         call_app(phone, MESSAGES)
         result = call_app(phone, [*MESSAGES[1:], Message(4, "new")], max_bytes=0).training
         assert (result.acknowledged_step_count, result.deleted_message_count) == (EPOCH_COUNT, 1)

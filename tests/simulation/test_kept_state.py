@@ -163,6 +163,16 @@ def test_removed_users_and_rows_are_erased_although_the_download_fails(fleet_har
     assert [read_stored_text(fleet_harness, name) for name in ("000000", "000001")] == ["ann", ""]
 
 
+def test_mistaken_file_or_column_trains_no_row_again(fleet_harness):
+    for users in (["ann", "bob"], ["ann"], ["ann", "bob"]):
+        run_training_fleet(fleet_harness, users).check_returncode()
+    path = fleet_harness.phones_directory.with_name("other.csv")
+    path.write_text("user,text,date\nann,ann,monday\nbob,bob,friday\n")
+    result = run_training_fleet(fleet_harness, [], "--data", path, "--text-column", "date")
+    assert result.returncode == 2 and "has the text of 'text'" in result.stderr
+    assert len(list(fleet_harness.ledger.iterate_updates())) == 2
+
+
 def test_user_is_erased_from_a_shared_phone(fleet_harness):
     run_training_fleet(fleet_harness, ["ann", "bob"], "--phones", 1).check_returncode()
     run_training_fleet(fleet_harness, ["bob"], "--phones", 1).check_returncode()

@@ -1,5 +1,6 @@
 """App directories that commit 72c04c1f wrote (create_phone_fixture.py) open without their package."""
 
+import contextlib
 import json
 import shutil
 import tarfile
@@ -10,7 +11,13 @@ import pytest
 
 import splittune
 from splittune import Message
-from splittune.phone.state.files import DATABASE_FILE_NAME, MARKER_FILE_NAME, STATE_FORMAT_VERSION
+from splittune.phone.state.database import Database
+from splittune.phone.state.files import (
+    CREATED_FILE_NAME,
+    DATABASE_FILE_NAME,
+    MARKER_FILE_NAME,
+    STATE_FORMAT_VERSION,
+)
 from splittune.phone.state.withdrawals import read_withdrawals
 from tests.phone.small_storage import call_with_private_mounts, fill_storage, mount_small_storage
 from tests.phone.test_keyboard_app import AppPhone, start_own_harness
@@ -22,10 +29,17 @@ def harness(tmp_path_factory):
         yield harness
 
 
-def extract_fixture(directory):
+def extract_fixture(directory, is_copy=False):
     """Return the messages `sent`, `long` and `unsent`."""
     with tarfile.open(Path(__file__).with_name("phone_format_3.tar.xz")) as archive:
         archive.extractall(directory, filter="data")
+    for path in () if is_copy else directory.glob("*/state"):
+        # The extraction has changed the stamp, as a restore does.
+        with contextlib.closing(Database(path)) as database:
+            identity = database.read_record("identity", b"", dict)
+            change_time = (path / CREATED_FILE_NAME).stat().st_ctime_ns
+            database.stage_record("identity", b"", identity | {"stamp_change_time": change_time})
+            database.commit()
     return [Message(*item) for item in json.loads((directory / "texts.json").read_text()).items()]
 
 
@@ -64,6 +78,14 @@ def test_later_run_gets_only_the_unsent_tokens(tmp_path, is_edited):
             assert unsent.text in texts and len(remainders) == (not is_edited)
             assert remainders <= {long.text[:128], long.text[128:]}
             assert len(read_withdrawals(phone.directory)) == (name == "withdrawing")
+
+
+def test_restored_copy_skips_one_list_if_its_run_cannot_list_the_lost_steps(tmp_path):
+    messages = [*extract_fixture(tmp_path, is_copy=True), Message("lost", "from a lost session")]
+    with start_own_harness(tmp_path) as harness:
+        phone = AppPhone(harness, tmp_path / "open")
+        assert not phone.run_app(messages)
+        assert phone.run_app([*messages, Message("new", "a new one")]) == {"a new one"}
 
 
 def test_marker_alone_keeps_the_identity(harness, tmp_path):

@@ -33,7 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--replace-users",
         action="store_true",
-        help="accept a file with none of the fleet's users, or with no rows, and erase those users' text",
+        help="accept a file with no known user, no rows or another text column, and erase the old text",
     )
     options.add_setting_options(parser, *options.FLEET_OPTIONS, *options.COLUMN_OPTIONS)
 
@@ -95,6 +95,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         settings.fleet,
         corpus,
         evaluating_corpus,
+        text_column=settings.data.text_column,
         may_replace_users=arguments.replace_users,
         erase_moved_phone=erase_text,
     )

@@ -176,6 +176,8 @@ def _visit_runs(
 
     A run's error leaves the others alone. It is raised if no open run had a session.
     """
+    if not (state.runs or any(message.text for message in state.listed_messages or ())):
+        return
     try:
         listing = client.list_runs(state)
     except RefusalError as refusal:
@@ -261,6 +263,11 @@ def _assign_messages(
             state.close_run(held, has_ended=run is None or run.state == "closed")
         elif not held.record.is_text_erased:
             assignments[run] = []
+            if not held.progress.is_evaluating and run in audiences:
+                listed = state.listed_messages or ()
+                state.release_unsent_ids(
+                    held, {item.key for item in listed if select_run(item.locale) not in (run, None)}
+                )
         elif run in audiences:
             # The operator has restored a store from before the run's end.
             state.delete_run(held)

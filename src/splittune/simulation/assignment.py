@@ -53,6 +53,7 @@ class _StoredAssignment(msgspec.Struct, kw_only=True):
     shares: dict[str, list[_Share]]
     """By user digest, as is `removed_users`."""
     removed_users: list[str] = []
+    text_column: str | None = None
     locales: tuple[str, ...] = ()
     """Of the runs' audience. The phones hold only those rows, and would erase another audience's."""
 
@@ -91,6 +92,7 @@ def assign_phones(
     corpus: Corpus,
     evaluating_corpus: Corpus | None = None,
     *,
+    text_column: str | None = None,
     may_replace_users: bool = False,
     erase_moved_phone: Callable[[PhoneKey], None] = lambda key: None,
 ) -> tuple[Assignment, Assignment]:
@@ -104,9 +106,10 @@ def assign_phones(
         files = [training]
         if evaluating_corpus is not None:
             files.append(_AssignmentFile(directory, bundle, FleetSettings(), evaluating_corpus, True))
-        if not may_replace_users:
-            for file in files:
+        for file in files:
+            if not may_replace_users:
                 file.require_known_user()
+            file.select_text_column(text_column, may_replace_users)
         assignments = [file.apply_corpus(erase_moved_phone) for file in files]
         for old_path in list_old_files(directory):
             old_path.unlink()
@@ -163,6 +166,15 @@ class _AssignmentFile:
                 f"users of the fleet in {self._directory}; correct it, "
                 "or pass --replace-users to erase their text"
             )
+
+    def select_text_column(self, text_column: str | None, may_change: bool) -> None:
+        """A mistaken column would replace all text, and the right one would then train it again."""
+        if not may_change and self._stored.text_column not in (None, text_column):
+            raise ConfigurationError(
+                f"text_column is {text_column!r}, but the fleet in {self._directory} has the text of "
+                f"{self._stored.text_column!r}; correct it, or pass --replace-users if the column was renamed"
+            )
+        self._stored.text_column = text_column
 
     def apply_corpus(self, erase_moved_phone: Callable[[PhoneKey], None]) -> Assignment:
         stored, settings = self._stored, self._settings

@@ -1,11 +1,13 @@
 """Converts the records of a phone's database in format 3, which held one run and had no checkpoints."""
 
 from collections.abc import Iterator
+from pathlib import Path
 
 import msgspec
 
 from splittune.phone.history import HISTORY_FILE_NAME
 from splittune.phone.state.database import Database
+from splittune.phone.state.files import CREATED_FILE_NAME
 from splittune.phone.state.messages import BUCKET_COUNT
 from splittune.phone.state.records import Identity, MessageRecord, RunRecord
 
@@ -14,6 +16,8 @@ class _OldIdentityFields(msgspec.Struct):
     run_id: bytes | None = None
     """None in a later format. Unlike the version in SQLite's header, it is covered by a checksum."""
     skips_new_ids: bool = False
+    is_copy: bool = False
+    stamp_change_time: int | None = None
 
 
 class _OldMessageRecord(msgspec.Struct, array_like=True):
@@ -26,7 +30,7 @@ class _OldMessageRecord(msgspec.Struct, array_like=True):
     text_length: int
 
 
-def convert_old_records(database: Database) -> bool:
+def convert_old_records(directory: Path, database: Database) -> bool:
     """Commit the records in the current format, and return whether they had format 3.
 
     It needs neither a package nor free space, since an erasure or a withdrawal may follow.
@@ -34,6 +38,9 @@ def convert_old_records(database: Database) -> bool:
     if database.is_empty or (old := database.read_record("identity", b"", _OldIdentityFields)).run_id is None:
         return False
     identity = database.read_record("identity", b"", Identity)
+    stamp_path = directory / CREATED_FILE_NAME
+    change_time = stamp_path.stat().st_ctime_ns if stamp_path.exists() else 0
+    identity.may_be_copy = old.is_copy or old.stamp_change_time not in (None, change_time)
     if old.skips_new_ids:
         identity.assume_lost_ids()
     if old.run_id:

@@ -39,7 +39,7 @@ _SIGNATURES = {
 }
 """The first bytes of each file, in every format."""
 _NESTED_PATH_PATTERNS = {
-    REFERENCES_DIRECTORY_NAME: r"(00|[0-9a-f]{32}|deleted-[0-9a-f]{16})(/[0-9a-f]{32}\.(ref|tmp))?",
+    REFERENCES_DIRECTORY_NAME: r"(00|[0-9a-f]{32}|deleted-[0-9a-f]{16})(/[0-9a-f]{32,34}\.(ref|tmp))?",
     RUNS_DIRECTORY_NAME: rf"[0-9a-f]{{32}}(/{re.escape(HISTORY_FILE_NAME)})?",
     FORMER_HISTORIES_DIRECTORY_NAME: rf"[0-9a-f]{{8}}(/{re.escape(HISTORY_FILE_NAME)})?",
 }

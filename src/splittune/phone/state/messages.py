@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import re
+import zlib
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -14,7 +15,8 @@ from splittune.phone.state.records import BatchRecord, MessageRecord
 BUCKET_COUNT = 16
 """Each bucket is one record of the database. All exist from the start, so that a lost one is noticed."""
 RANGE_DIGEST_BYTES = 4
-_FINGERPRINT_BYTES = 2
+_FINGERPRINT_BYTES = 3
+_FINGERPRINT_CHARACTER_COUNT = 10
 _DIGIT_PATTERN = re.compile(r"\d")
 
 
@@ -25,6 +27,17 @@ class ListedMessage(NamedTuple):
     text_digest: bytes
     encoded_id: bytes | None
     locale: str
+
+
+def compute_fingerprint(text: str) -> bytes:
+    """Return a byte each for the text's start, its end and its length. They outlast its erasure.
+
+    A difference proves another text. They have at most 8 bits about a word, and none about a digit's value.
+    """
+    parts = (text[:_FINGERPRINT_CHARACTER_COUNT], text[-_FINGERPRINT_CHARACTER_COUNT:])
+    return bytes(
+        [*(zlib.crc32(_DIGIT_PATTERN.sub("0", part).encode()) % 256 for part in parts), len(text) % 256]
+    )
 
 
 class MessageIndex:
@@ -56,13 +69,6 @@ class MessageIndex:
         hasher.update(content)
         return hasher.digest()
 
-    def compute_fingerprint(self, text: str) -> bytes:
-        """Return a byte of the text's length and one of its digest, which outlast its erasure.
-
-        A difference proves another text. A match is too weak to confirm a guess, and ignores all digits.
-        """
-        return bytes([len(text) % 256, self.compute_digest(b"f" + _DIGIT_PATTERN.sub("0", text).encode())[0]])
-
     def get_record(self, key: bytes) -> MessageRecord | None:
         return self._buckets[key[0] % BUCKET_COUNT].get(key)
 
@@ -83,9 +89,24 @@ class MessageIndex:
     def add_fingerprints(self, messages: Iterable[ListedMessage]) -> None:
         for message in messages:
             record = self.get_record(message.key)
-            if record and record.has_id and message.text and not record.fingerprints:
-                record.fingerprints = self.compute_fingerprint(message.text)
+            if record and message.text and not record.fingerprints:
+                record.fingerprints = compute_fingerprint(message.text)
                 self.set_record(message.key, record)
+
+    def list_string_fingerprints(self, batch_ids: set[bytes]) -> list[bytes]:
+        """Return those of the plain strings that have no part in another batch."""
+        records = (record for _, record in self._list_records() if record.fingerprints and not record.has_id)
+        return sorted(record.fingerprints for record in records if batch_ids.issuperset(record.batch_ids))
+
+    def mark_returned_strings(self, messages: Iterable[ListedMessage], fingerprints: Sequence[bytes]) -> None:
+        """Hold the strings with `fingerprints` as trained, if most have returned. A few match by chance."""
+        counts, returned = Counter(fingerprints), []
+        for message in messages:
+            if not message.has_id and self.is_available(message):
+                counts[fingerprint := compute_fingerprint(message.text)] -= 1
+                returned += [message] * (counts[fingerprint] >= 0)
+        for message in returned if 2 * len(returned) > len(fingerprints) else ():
+            self.set_record(message.key, MessageRecord(False, message.text_digest, is_trained=True))
 
     def erase_fingerprints(self) -> None:
         for key, record in self._list_records():
@@ -185,6 +206,15 @@ class MessageIndex:
             item.has_id and bool(item.is_trained or item.text_digest) for _, item in self._list_records()
         )
 
+    def select_unsent_ids(self, unsent_batch_ids: set[bytes]) -> dict[bytes, MessageRecord]:
+        """Return the messages with an ID that are wholly in those batches, and were in no earlier run."""
+        return {
+            key: record
+            for key, record in self.select_ids(unsent_batch_ids).items()
+            if unsent_batch_ids.issuperset(record.batch_ids)
+            and not (record.trained_ranges or record.is_trained)
+        }
+
     def select_ids(self, batch_ids: set[bytes]) -> dict[bytes, MessageRecord]:
         """Return the messages with an ID that have a part in any of those batches."""
         return {
@@ -206,7 +236,7 @@ class MessageIndex:
         record = self.get_record(message.key)
         if record is None or len(record.fingerprints) <= _FINGERPRINT_BYTES or not message.text:
             return False
-        return not record.fingerprints.startswith(self.compute_fingerprint(message.text))
+        return not record.fingerprints.startswith(compute_fingerprint(message.text))
 
     def _replace_range_lengths(self, messages: Sequence[ListedMessage]) -> None:
         imported = {key: record for key, record in self._list_records() if record.range_length}
@@ -219,19 +249,23 @@ class MessageIndex:
                 self.mark_trained(key)
 
     def _remove_reused_ids(self, messages: Sequence[ListedMessage]) -> None:
-        """Another text under an ID is an edit, unless a list in between has lacked that ID."""
+        """Another text is an edit, unless a list has lacked its ID, and its start and end are both new."""
         texts = {message.key: message.text for message in messages}
         for key, record in self._list_records():
             if record.text_digest or not record.fingerprints:
                 continue
-            fingerprint = self.compute_fingerprint(text) if (text := texts.get(key)) else b""
-            offsets = range(0, len(record.fingerprints), _FINGERPRINT_BYTES)
-            is_known = any(record.fingerprints.startswith(fingerprint, offset) for offset in offsets)
-            if not is_known and record.is_deleted:
-                self.set_record(key, None)
-            elif not is_known or record.is_deleted != (not text):
-                record.fingerprints += b"" if is_known else fingerprint
-                record.is_deleted = not text
+            stored, is_deleted = record.fingerprints, key not in texts
+            if text := texts.get(key):
+                new = compute_fingerprint(text)
+                known = [stored[start : start + len(new)] for start in range(0, len(stored), len(new))]
+                if record.is_deleted and not any(new[0] == item[0] or new[1] == item[1] for item in known):
+                    self.set_record(key, None)
+                    continue
+                stored += b"" if new in known else new
+            elif not is_deleted:
+                continue
+            if (stored, is_deleted) != (record.fingerprints, record.is_deleted):
+                record.fingerprints, record.is_deleted = stored, is_deleted
                 self.set_record(key, record)
 
     def _list_records(self) -> list[tuple[bytes, MessageRecord]]:

@@ -38,7 +38,7 @@ class PhoneState:
         """The app's messages, if this call has them."""
         self.deleted_message_count = 0
         self._marker = files.read_marker(directory)
-        is_converted = convert_old_records(database)
+        is_converted = convert_old_records(directory, database)
         self.identity = identity = self._read_identity(self._marker)
         self.messages = MessageIndex(database, identity.message_secret)
         self.runs = {run_id: PhoneRun(database, run_id) for run_id in identity.run_ids}
@@ -109,6 +109,9 @@ class PhoneState:
             audience=manifest.audience,
             history_path=f"{files.RUNS_DIRECTORY_NAME}/{run_id.hex()}/" * is_nested + HISTORY_FILE_NAME,
         )
+        if self.identity.may_be_copy:
+            self.identity.may_be_copy = False
+            self.identity.assume_lost_ids()
         has_other_phrases = bool(self.runs or self.read_filter())
         self.runs[run_id] = PhoneRun(self.database, run_id, record)
         for run in self.runs.values():
@@ -135,14 +138,23 @@ class PhoneState:
     def erase_unlisted(self, messages: list[ListedMessage]) -> None:
         """Erase the held messages that are not in `messages` with the same text."""
         batches = {key: batch for run in self.runs.values() for key, batch in run.batches.items()}
-        initial_id_count = self.messages.id_count
-        new_keys, batch_ids = self.messages.remove_unlisted(messages, batches)
-        if (erased_count := initial_id_count - self.messages.id_count) > 0:
-            self.identity.erased_id_count += erased_count
-            self.stage_identity()
+        if not messages and self.run and self.has_text(self.run.run_id):
+            self._record_cleared_strings(self.run)
+        with self._count_removed_ids():
+            new_keys, batch_ids = self.messages.remove_unlisted(messages, batches)
         self.replace_keys(new_keys, batch_ids)
         self.listed_messages = messages
         self.deleted_message_count = sum(key is None for key in new_keys.values())
+
+    def release_unsent_ids(self, run: PhoneRun, message_keys: set[bytes]) -> None:
+        """Commit that another run may take those of the messages of which `run` has sent nothing."""
+        unsent_ids = {key for key, batch in run.batches.items() if not batch.may_be_trained}
+        records = self.messages.select_unsent_ids(unsent_ids) if message_keys and unsent_ids else {}
+        if keys := message_keys & records.keys():
+            with self._count_removed_ids():
+                for key in keys:
+                    self.messages.set_record(key, None)
+            self.replace_keys(dict.fromkeys(keys), {item for key in keys for item in records[key].batch_ids})
 
     def replace_keys(self, new_keys: Mapping[bytes, bytes | None], batch_ids: set[bytes]) -> None:
         """Commit `new_keys` in those batches, where None erases a message.
@@ -174,6 +186,10 @@ class PhoneState:
     def add_messages(self, run: PhoneRun, messages: Sequence[ListedMessage], runtime: TextRuntime) -> int:
         """Commit batches of all tokens that no run holds or has trained on. Return the message count."""
         identity, samples = self.identity, run.record.samples
+        if messages and run.record.cleared_fingerprints:
+            self.messages.mark_returned_strings(messages, run.record.cleared_fingerprints)
+            run.record.cleared_fingerprints = ()
+            run.stage_run()
         selected = self.messages.select_new(messages, run.record.tokenizer_id)
         encoded = []
         for message, record in selected:
@@ -236,6 +252,7 @@ class PhoneState:
         elif not is_training:
             with contextlib.suppress(PhoneStorageError):
                 self.write_marker()
+        identity.may_be_copy &= run.progress.is_run_closed
         identity.enrolment = run.progress.enrolment
         identity.joined_erased_id_count = identity.erased_id_count
         self.stage_identity()
@@ -282,9 +299,11 @@ class PhoneState:
             if batch in others or saved_count not in range(*batch.unsaved_counts):
                 self._stage_filter([batch.filter_hashes])
                 continue
-            for key in batch.message_keys:
-                if (record := self.messages.get_record(key)) and record.is_trained and not record.text_digest:
-                    self.messages.set_record(key, None)
+            with self._count_removed_ids():
+                for key in batch.message_keys:
+                    record = self.messages.get_record(key)
+                    if record and record.is_trained and not record.text_digest:
+                        self.messages.set_record(key, None)
         self.stage_identity()
         self._commit_erasure()
 
@@ -348,6 +367,26 @@ class PhoneState:
         self.database.stage_record("identity", b"", identity)
         return identity
 
+    @contextlib.contextmanager
+    def _count_removed_ids(self) -> Iterator[None]:
+        """A checkpoint's count of IDs must never fall, or an older backup would miss lost ones."""
+        initial_id_count = self.messages.id_count
+        yield
+        if (removed_count := initial_id_count - self.messages.id_count) > 0:
+            self.identity.erased_id_count += removed_count
+            self.stage_identity()
+
+    def _record_cleared_strings(self, run: PhoneRun) -> None:
+        """The list may be empty by mistake, as that of a fleet's user whom a wrong file lacks."""
+        complete_ids = {
+            key
+            for key, batch in run.batches.items()
+            if batch.saved_epoch_count == run.record.epoch_count or not batch.has_text
+        }
+        if fingerprints := self.messages.list_string_fingerprints(complete_ids):
+            run.record.cleared_fingerprints = tuple(fingerprints)
+            run.stage_run()
+
     def _check_coverage(self, is_done: Callable[[bytes, BatchRecord], bool]) -> list[bool]:
         planned = (item for run in self.runs.values() for item in run.list_planned_batches().items())
         pending_ids = {key for key, batch in planned if not is_done(key, batch)}
@@ -366,7 +405,8 @@ class PhoneState:
         deferred_keys = {key for batch in unconfirmed for key in batch.message_keys}
         self.identity.unconfirmed_batches += tuple(unconfirmed)
         self.stage_identity()
-        self.messages.release_messages(run.batches, ranges, run.record.tokenizer_id)
+        with self._count_removed_ids():
+            self.messages.release_messages(run.batches, ranges, run.record.tokenizer_id)
         self._stage_filter([item.filter_hashes for item in segments if item.message_key not in deferred_keys])
         delete_reference_files(self.directory, [*run.batches, *list_page_ids(run.run_id)])
         run.erase_text()

@@ -48,7 +48,7 @@ class Identity(msgspec.Struct, kw_only=True):
     waiting_id_count: int = 0
     """Listed IDs that no run has taken. `highest_sort_key` covers them, so a checkpoint must count them."""
     erased_id_count: int = 0
-    """IDs that were erased unsent, and so have no record. An older backup may still count them as known."""
+    """IDs whose record was removed. An older backup may still count them as known."""
     joined_erased_id_count: int = 0
     """`erased_id_count` at the latest `join`. A lost session may have sent those that were erased later."""
     lost_id_count: int = 0
@@ -59,6 +59,8 @@ class Identity(msgspec.Struct, kw_only=True):
     """Of their highest sort key, while `lost_sort_key` is only a bound from its first bytes."""
     waiting_digest: int = 0
     """Of the keys of those that no run had taken."""
+    may_be_copy: bool = False
+    """By the stamp of format 3, whose steps have no checkpoint. Only its open run can list them."""
     unconfirmed_batches: tuple[UnconfirmedBatch, ...] = ()
     """Until the next `join`, or the confirmation of the withdrawal."""
 
@@ -84,9 +86,9 @@ class MessageRecord(msgspec.Struct, array_like=True, omit_defaults=True, gc=Fals
     is_trained: bool = False
     """If so, no run takes the message."""
     fingerprints: bytes = b""
-    """Of the text that a run took, then of its edits. See `MessageIndex.compute_fingerprint`."""
+    """Of the text that a run took, then of its edits. See `compute_fingerprint`."""
     is_deleted: bool = False
-    """The latest list lacked the ID. If it returns with another fingerprint, it is a new message."""
+    """The latest list lacked the ID. If it returns with an unrelated text, it is a new message."""
     trained_ranges: tuple[tuple[int, int], ...] = ()
     """The tokens that ended runs may have trained on, if those are not all."""
     tokenizer_id: str = ""
@@ -152,6 +154,8 @@ class RunRecord(msgspec.Struct, kw_only=True):
     """`cohort_count` at the latest `join`."""
     skips_next_cohort: bool = False
     """A `join` has listed unknown batches in a call that had no messages."""
+    cleared_fingerprints: tuple[bytes, ...] = ()
+    """Of the plain strings with all epochs that an empty list has erased, until the next list."""
     saved_token_count: int = 0
     dictionary_key: bytes = msgspec.field(default_factory=create_key)
     """Encrypts the pages on both sides. Each may hold rows of any batch, so every deletion replaces it."""

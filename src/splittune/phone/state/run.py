@@ -160,7 +160,7 @@ class PhoneRun:
         self._database.stage_record("adapters", self.run_id, None)
         self.stage_sums(())
         self.record.dictionary_key = create_key()
-        self.record.locale_counts = {}
+        self.record.locale_counts, self.record.cleared_fingerprints = {}, ()
         self.record.is_text_erased = self.progress.is_run_closed = True
         self.stage_run()
 
