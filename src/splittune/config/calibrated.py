@@ -18,8 +18,8 @@ def compute_width_factor(hidden_size: int) -> float:
 class CalibratedSettings:
     """Noise targets, which protect accuracy. Lower values cost traffic. The error bound holds regardless.
 
-    Above a hidden size of 1,024, a small run has as little as half of the tensors' noise energy. Below 5
-    epochs, that of the cut gradient falls in proportion to the epochs.
+    Above a hidden size of 1,024, a small run has as little as half of the tensors' noise energy, and a
+    data-rich run a quarter. Below 5 epochs, that of the cut gradient falls in proportion to the epochs.
     """
 
     activation_noise_nats: float = 0.0025

@@ -17,7 +17,7 @@ from splittune.training.progress import RunProgress
 DATA_RICH_TOKENS_PER_WEIGHT = 180
 """Tokens of an epoch. The noise does not change above this size, since larger runs tolerated no more."""
 MIN_NOISE_FACTOR = 0.5
-"""For a wide model, whose package takes most of the accuracy limit, and most of a small run's bytes."""
+"""For a wide model, which tolerates less noise. Its square scales `data_rich_noise_factor`."""
 MIN_TRAINED_TOKENS_PER_PHONE_WEIGHT = 7300
 """Tokens of all epochs that the phone stream keeps, for each weight of the phone's adapters."""
 BLOCKS_PER_PLAN = 16
@@ -81,7 +81,8 @@ def plan_traffic(
         tokens_per_weight = progress.reported_token_count / epoch_count / adapter_value_count
     relative_size = min(tokens_per_weight / DATA_RICH_TOKENS_PER_WEIGHT, 1.0)
     min_noise_factor = max(1 / compute_width_factor(hidden_size), MIN_NOISE_FACTOR)
-    noise_factor = max(relative_size * targets.data_rich_noise_factor, min_noise_factor)
+    data_rich_noise_factor = targets.data_rich_noise_factor * min_noise_factor**2
+    noise_factor = max(relative_size * data_rich_noise_factor, min_noise_factor)
     run_token_count = max(tokens_per_weight * epoch_count * adapter_value_count, 1)
     needed_fraction = MIN_TRAINED_TOKENS_PER_PHONE_WEIGHT * phone_value_count / run_token_count
     step_fraction = min(max(needed_fraction, targets.data_rich_phone_fraction), 1.0)

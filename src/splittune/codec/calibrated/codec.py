@@ -29,7 +29,6 @@ from splittune.codec.interface import (
     StepContext,
 )
 from splittune.codec.products import Products
-from splittune.config.calibrated import compute_width_factor
 from splittune.config.codec import CodecSettings
 from splittune.processes import release_free_memory
 
@@ -102,7 +101,7 @@ def _compile_kernels() -> None:
 
 def _create_adapter_codec(settings: CodecSettings, spec: "ModelSpec") -> AdapterCodec:
     targets = settings.calibrated
-    noise_ratio = targets.adapter_gradient_noise**2 * compute_width_factor(spec.hidden_size)
+    noise_ratio = targets.adapter_gradient_noise**2
     return LatticeAdapterCodec(spec.phone_layout.shapes, noise_ratio, targets.adapter_weight_error)
 
 

@@ -22,7 +22,7 @@ from splittune.model.spec import ModelSpec
 
 MIN_COMPRESSED_VALUE_COUNT = 100_000
 """A smaller tensor keeps its stored type. A model that has no larger one needs no calibration."""
-_CALIBRATION_VERSION = 7
+_CALIBRATION_VERSION = 8
 """Part of the cache key. It changes whenever the same inputs would give other files."""
 _PRIOR_FILE_NOISE_FACTOR = 0.7
 """More of the users' tokens then have coarse rows, whose error would bias the federated evaluation."""

@@ -1,7 +1,6 @@
 """Quantizes the phone's matrices by their measured effect on the loss, checks the result and refines it."""
 
 import functools
-import math
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
@@ -32,10 +31,10 @@ from splittune.model.spec import ModelSpec
 
 _NOISE_NATS_PER_VALUE = 2.25e-10
 """The weighted rise of the loss from one value's error (journal/smaller-package.md)."""
-_MAX_UNSCALED_VALUE_COUNT = 157_000_000
-"""A larger package's noise grows with the root of its size, since each further bit costs more bytes.
+_MAX_UNSCALED_VALUE_COUNT = 100_000_000
+"""A larger package shares the noise of this many values, since the losses of all values add up.
 
-At half of this value, pythia-1b failed the accuracy gate (journal/compression-gate.md).
+With 4.3 times the noise, long runs of pythia-1b failed the accuracy gate (journal/compression-gate.md).
 """
 _MAX_DIVERGENCE_NATS = 0.05
 _LOSS_PER_DIVERGENCE = 0.4
@@ -92,7 +91,7 @@ class PackageCalibration:
         spec, held_out = self._spec, self._held_out_batches
         exact = compute_cut_activations(PhoneModel(spec, ComputeSettings()), held_out + self._batches)
         value_count = sum(self._checkpoint.map_tensor(f"{module}.weight").numel() for module in modules)
-        size_factor = math.sqrt(max(value_count / _MAX_UNSCALED_VALUE_COUNT, 1))
+        size_factor = min(_MAX_UNSCALED_VALUE_COUNT / value_count, 1)
         nats_per_value = noise_factor * size_factor * _NOISE_NATS_PER_VALUE
         tolerance = max(noise_factor, 1)
         for _ in range(_MAX_ATTEMPT_COUNT):
