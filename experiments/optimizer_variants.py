@@ -37,6 +37,7 @@ class MatrixVariant:
         deviation: np.ndarray,
         previous_momentum: np.ndarray,
         momentum: np.ndarray,
+        previous_direction: np.ndarray,
         direction: np.ndarray,
     ) -> RowCovariance:
         options = self._options
@@ -49,7 +50,7 @@ class MatrixVariant:
         rows = covariance.whiten_rows(compute_orthogonalizer(rows) @ rows, options.second_exponent)
         rows = rows + (options.row_space_gain - 1) * rows @ np.linalg.pinv(self.weights) @ self.weights
         rows /= np.sqrt((rows**2).mean()) or 1
-        direction[:] = 2 * rows - self._previous_direction
+        previous_direction[:], direction[:] = self._previous_direction, rows
         self._previous_direction = rows
         return covariance
 

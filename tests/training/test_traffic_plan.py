@@ -58,11 +58,13 @@ def test_noise_follows_the_size_up_to_the_largest_measured_one(relative_size, no
         (1280, 0.01, 0.8),
         (2048, 0.01, 0.5),
         (8192, 0.01, 0.5),
-        (2048, 0.1, 0.8),
-        (2048, 1, 8),
+        (1024, 1, 8),
+        (2048, 0.4, 0.8),
+        (2048, 1, 2),
+        (8192, 1, 2),
     ],
 )
-def test_wide_model_has_less_noise_only_in_a_small_run(hidden_size, relative_size, noise_factor):
+def test_wide_model_has_less_noise(hidden_size, relative_size, noise_factor):
     plan = create_plan(relative_size, 0.5, hidden_size=hidden_size)
     assert plan.gradient_noise_factor == pytest.approx(noise_factor)
 

@@ -35,7 +35,7 @@ class TrainingSettings:
     """An epoch at the peak learning rate multiplies the adapters by `exp(-weight_decay)`.
 
     By default at least 0.3, and more for many epochs of little text. It is in proportion less for a
-    `learning_rate` below its default, and 0 with an initial adapter.
+    `learning_rate` below its default, and 0 with an initial adapter that fits the text.
     """
     round_token_count: int | None = None
     """Tokens that close a round of the shard stream."""

@@ -21,6 +21,8 @@ WEIGHT_DECAY_PER_USEFUL_EPOCHS = 4.5
 MIN_WHITENING_EXPONENT = 0.4
 INITIAL_ADAPTER_TOKENS_PER_WEIGHT = 30
 """A run from an initial adapter gets the full rate from this size on."""
+REFIT_EXCESS_LOSS_NATS = 0.1
+"""From this `AdapterFit.excess_loss` on, it has the rate and the decay of a run from the base model."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -36,12 +38,13 @@ class Regularization:
     """Whitening favours the axes of low variance, which single samples determine."""
 
 
-RegularizationPlanner = Callable[[RunProgress], Regularization]
+RegularizationPlanner = Callable[[RunProgress, float], Regularization]
 
 
 def plan_regularization(
     settings: TrainingSettings,
     progress: RunProgress,
+    excess_loss_nats: float = 0.0,
     *,
     default_learning_rate: float,
     adapter_value_count: int,
@@ -62,15 +65,14 @@ def plan_regularization(
     useful_epoch_count = USEFUL_EPOCH_COUNT * tokens_per_weight**USEFUL_EPOCH_EXPONENT
     epoch_count = min(settings.epochs, MAX_EPOCH_RATIO * useful_epoch_count)
     useful_fraction = min(useful_epoch_count / epoch_count, 1.0)
-    if has_initial_adapter:
-        # The adapter holds what earlier text has taught. Decay would erase that, and so would long steps.
-        text_fraction = min(tokens_per_weight / INITIAL_ADAPTER_TOKENS_PER_WEIGHT, 1.0)
-        learning_rate = settings.learning_rate or default_learning_rate * math.sqrt(text_fraction)
-        weight_decay = 0.0
-    else:
-        learning_rate = settings.learning_rate or default_learning_rate
-        weight_decay = WEIGHT_DECAY_PER_USEFUL_EPOCHS / useful_epoch_count * (1 - useful_fraction)
-        weight_decay = max(weight_decay, MIN_WEIGHT_DECAY) * min(learning_rate / default_learning_rate, 1.0)
+    # An initial adapter holds what earlier text has taught. Decay would erase that, and so would long steps.
+    refit_fraction = min(excess_loss_nats / REFIT_EXCESS_LOSS_NATS, 1.0) if has_initial_adapter else 1.0
+    text_fraction = min(tokens_per_weight / INITIAL_ADAPTER_TOKENS_PER_WEIGHT, 1.0)
+    rate_fraction = max(math.sqrt(text_fraction), refit_fraction)
+    learning_rate = settings.learning_rate or default_learning_rate * rate_fraction
+    weight_decay = WEIGHT_DECAY_PER_USEFUL_EPOCHS / useful_epoch_count * (1 - useful_fraction)
+    weight_decay = max(weight_decay, MIN_WEIGHT_DECAY) * min(learning_rate / default_learning_rate, 1.0)
+    weight_decay *= refit_fraction
     return Regularization(
         learning_rate=learning_rate,
         weight_decay=weight_decay if settings.weight_decay is None else settings.weight_decay,

@@ -3,7 +3,7 @@
 import functools
 import math
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, fields
 from functools import partial
 from typing import NamedTuple
 
@@ -12,6 +12,7 @@ import numpy as np
 from splittune.config.training import TrainingSettings
 from splittune.model.bos_constraint import BosConstraint
 from splittune.model.spec import ModelSpec
+from splittune.training.adapter_fit import AdapterFit
 from splittune.training.optimizer_state import OptimizerState, update_average
 from splittune.training.preconditioner import RowCovariance, compute_orthogonalizer
 from splittune.training.progress import RunProgress
@@ -98,7 +99,6 @@ class StreamOptimizer:
         self, weights: np.ndarray, state: OptimizerState, round_sum: RoundSum, progress: RunProgress
     ) -> OptimizerStep:
         """The arguments are not modified. Any vector of `state` may be empty."""
-        regularization = self.plan_regularization(progress)
         # A round advances the schedule by all the steps from which its own were selected.
         step_fraction = self.compute_step_fraction(progress)
         counts = RoundCounts(
@@ -106,25 +106,36 @@ class StreamOptimizer:
             weighted_token_count=round_sum.weighted_token_count / step_fraction,
             mean_staleness=round_sum.mean_staleness,
         )
-        previous = ScheduleState(**state.scalars) if state.scalars else create_schedule_state(progress)
+        previous, fit = _parse_scalars(state.scalars, progress)
+        regularization = self.plan_regularization(progress, fit.excess_loss)
         schedule = schedule_round(self.settings, regularization, previous, counts, progress)
         mean_gradient = (round_sum.gradient_sum / round_sum.token_count).astype(np.float32)
         gradient = self.project(self._gains * mean_gradient)
         gradient_norm = compute_norm(gradient)
         round_weight = compute_round_weight(self.settings, round_sum)
         max_gradient_norm = round_weight * self.settings.max_gradient_norm
-        if gradient_norm > max_gradient_norm:
-            gradient *= max_gradient_norm / gradient_norm
+        clip_factor = max_gradient_norm / max(gradient_norm, max_gradient_norm)
         previous_momentum = state.momentum if state.momentum.size else np.zeros_like(weights)
         previous_covariances = self._split_covariances(state.covariances)
         # The covariance is that of the deviations, so that a steady gradient is not whitened away.
-        deviation = gradient - round_weight * previous_momentum
+        deviation = np.float32(clip_factor) * gradient - round_weight * previous_momentum
         momentum = previous_momentum + (1 - MOMENTUM_DECAY) * deviation
-        direction = np.empty_like(momentum)
+        previous_direction, direction = np.empty_like(momentum), np.empty_like(momentum)
         update_matrix = functools.partial(_update_matrix, regularization.whitening_exponent, round_weight)
-        matrices = map(self._split_rows, (deviation, previous_momentum, momentum, direction))
+        matrices = map(
+            self._split_rows, (deviation, previous_momentum, momentum, previous_direction, direction)
+        )
         covariances = list(self.map_matrices(update_matrix, previous_covariances, *matrices))
-        change = schedule.learning_rate * self.project(self._gains * direction)
+        # A private round's noise would pass for a bad fit.
+        if not self.settings.differential_privacy.is_enabled:
+            fit = fit.add_round(
+                previous.round_count,
+                _compute_dot_product(mean_gradient, weights),
+                schedule.learning_rate * _compute_dot_product(gradient, previous_direction),
+                is_first_epoch=progress.completed_fraction * self.settings.epochs <= 1,
+            )
+        # Each version lies one step ahead, about where the weights will be when its gradients arrive.
+        change = schedule.learning_rate * self.project(self._gains * (2 * direction - previous_direction))
         weights = schedule.weight_decay_factor * weights - change
         average = update_average(state.average, weights, schedule.average_weight)
         return OptimizerStep(
@@ -133,14 +144,14 @@ class StreamOptimizer:
                 momentum=momentum,
                 covariances=np.concatenate([covariance.to_values() for covariance in covariances]),
                 average=average,
-                scalars=asdict(schedule.state),
+                scalars=asdict(schedule.state) | asdict(fit),
             ),
             learning_rate=schedule.learning_rate,
             gradient_norm=gradient_norm,
             average_weight=schedule.average_weight,
         )
 
-    def _get_configured_regularization(self, _: RunProgress) -> Regularization:
+    def _get_configured_regularization(self, *_: object) -> Regularization:
         assert self.settings.learning_rate is not None
         weight_decay = self.settings.weight_decay or 0.0
         return Regularization(learning_rate=self.settings.learning_rate, weight_decay=weight_decay)
@@ -158,6 +169,17 @@ class StreamOptimizer:
         return [matrix.T if len(matrix) > matrix.shape[1] else matrix for matrix in matrices]
 
 
+def _parse_scalars(scalars: dict[str, float], progress: RunProgress) -> tuple[ScheduleState, AdapterFit]:
+    fit_names = {field.name for field in fields(AdapterFit)}
+    fit = AdapterFit(**{name: value for name, value in scalars.items() if name in fit_names})
+    schedule_values = {name: value for name, value in scalars.items() if name not in fit_names}
+    return ScheduleState(**schedule_values) if scalars else create_schedule_state(progress), fit
+
+
+def _compute_dot_product(first: np.ndarray, second: np.ndarray) -> float:
+    return float(np.einsum("i,i->", first, second, dtype=np.float64))
+
+
 def _update_matrix(
     whitening_exponent: float,
     round_weight: float,
@@ -165,9 +187,10 @@ def _update_matrix(
     deviation: np.ndarray,
     previous_momentum: np.ndarray,
     momentum: np.ndarray,
+    previous_direction: np.ndarray,
     direction: np.ndarray,
 ) -> RowCovariance:
-    """Write one matrix's direction of ascent to `direction`, and return its new covariance."""
+    """Write one matrix's directions of ascent before and after the round, and return its new covariance."""
 
     def normalize_rows(rows: np.ndarray, covariance: RowCovariance) -> np.ndarray:
         whitened = covariance.whiten_rows(rows, whitening_exponent)
@@ -176,9 +199,8 @@ def _update_matrix(
     # Orthogonalization makes the rows, which are strongly correlated, samples of equal weight.
     samples = compute_orthogonalizer(previous_covariance.whiten_rows(deviation)) @ deviation
     covariance = previous_covariance.add_rows(samples, round_weight * (1 - COVARIANCE_DECAY))
-    # Each version lies one step ahead, about where the weights will be when its gradients arrive.
-    previous_direction = normalize_rows(previous_momentum, previous_covariance)
-    direction[:] = 2 * normalize_rows(momentum, covariance) - previous_direction
+    previous_direction[:] = normalize_rows(previous_momentum, previous_covariance)
+    direction[:] = normalize_rows(momentum, covariance)
     return covariance
 
 

@@ -181,3 +181,18 @@ def test_language_lists_as_users_type_them(languages):
 def test_unknown_language_is_named():
     with pytest.raises(ConfigurationError, match=r"'english'; expected codes among ar .* en "):
         read_message_groups(["de", "english"])
+
+
+def test_larger_package_has_no_more_noise_in_total(tmp_path, monkeypatch, model_directory):
+    noises = []
+    create_quantizer = calibration.ModuleQuantizer
+
+    def record_noise(checkpoint, modules, statistics, frequencies, nats_per_value, on_progress):
+        value_count = sum(checkpoint.map_tensor(f"{module}.weight").numel() for module in modules)
+        noises.append(value_count * nats_per_value)
+        return create_quantizer(checkpoint, modules, statistics, frequencies, nats_per_value, on_progress)
+
+    monkeypatch.setattr(calibration, "ModuleQuantizer", record_noise)
+    monkeypatch.setattr(calibration, "_MAX_UNSCALED_VALUE_COUNT", 1000)
+    create_run(tmp_path / "run", model_directory)
+    assert noises[0] == pytest.approx(1000 * calibration._NOISE_NATS_PER_VALUE)
