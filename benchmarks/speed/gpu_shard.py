@@ -40,7 +40,7 @@ from splittune.model.batch import build_token_batch
 from splittune.model.parts import PhoneModel, ShardModel
 from splittune.model.spec import inspect_model, load_tokenizer
 from splittune.monitoring import METRICS_FILE_NAME
-from splittune.phone.data.batches import tokenize_messages
+from splittune.phone.data.batches import build_samples, encode_messages, split_stream
 from splittune.phone.data.reader import read_messages
 from splittune.phone.runtime import PhoneRuntime
 from splittune.processes import SINGLE_THREAD_ENVIRONMENT, count_usable_cores
@@ -130,8 +130,10 @@ def prepare_run(
     with mock.patch.object(calibration, "ComputeSettings", lambda: settings.compute):
         initialize_run(run.path, settings.get_run_settings(), settings.store, shard_urls=shard_urls)
     spec = inspect_model(settings.model)
-    samples = tokenize_messages(texts, load_tokenizer(spec), spec, settings.samples)
-    samples = samples[: BATCH_TOKEN_COUNT // settings.samples.max_sample_tokens]
+    # The recorded samples must be full, as the phones' are.
+    messages = encode_messages(texts, load_tokenizer(spec), spec, settings.samples)
+    token_ids = [token_id for message in messages for token_id in message][:BATCH_TOKEN_COUNT]
+    samples = build_samples(split_stream(token_ids, settings.samples), spec, settings.samples)
     phone = PhoneModel(spec, settings.compute)
     shard = ShardModel(spec, settings.compute, head=phone.head)
     codec = run.bundle.create_codec(spec, settings.compute)
