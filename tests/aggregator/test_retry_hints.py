@@ -66,3 +66,13 @@ def test_wrong_clock_delays_the_end_by_at_most_the_longest_hint(offset_seconds):
     leaders.now += offset_seconds
     leaders.restart_leader()
     assert leaders.measure_wait_seconds() <= MAX_BACKOFF_SECONDS + 1
+
+
+@pytest.mark.parametrize("outage_seconds", [0, OUTAGE_SECONDS])
+def test_clock_that_steps_back_does_not_lengthen_the_wait(outage_seconds):
+    leaders = Leaders()
+    leaders.now += outage_seconds
+    leaders.lead_for_seconds(1)
+    leaders.now -= 3600
+    leaders.lead_for_seconds(1)
+    assert leaders.measure_wait_seconds() == pytest.approx(HINT_SECONDS * bool(outage_seconds), abs=2)

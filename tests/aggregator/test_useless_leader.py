@@ -63,6 +63,21 @@ def test_search_for_a_leader_outlasts_a_store_that_has_lost_its_durability(acces
     run_with_servers(access, scenario)
 
 
+def test_long_search_for_a_leader_does_not_keep_the_store_open(access, monkeypatch):
+    """Searching shards would otherwise hold all connections that PostgreSQL allows."""
+    monkeypatch.setattr("splittune.rpc.leader.MAX_STORE_HOLD_SECONDS", 0.0, raising=False)
+    close = mock.AsyncMock()
+    monkeypatch.setattr("splittune.objects.directory.DirectoryStore.close", close)
+
+    async def scenario(servers):
+        renewal = asyncio.create_task(servers.renew_lease())
+        await wait_for_condition(lambda: close.call_count > 1)
+        servers.launch_aggregator()
+        assert (await renewal).lease_number
+
+    run_with_servers(access, scenario, 0)
+
+
 def test_idle_leader_that_its_follower_cannot_reach_keeps_extending_the_log(access, monkeypatch):
     """A follower deposes no leader whose log grows."""
     monkeypatch.setattr("splittune.aggregator.retry_hints.RetryHints.record_contact", lambda *_: None)

@@ -498,3 +498,20 @@ async def test_abandoned_blob_writes_do_not_stop_commits():
         await write_blob(leader.stores, b"blob", 0)
     leader.submit(b"record")
     await asyncio.wait_for(leader.commit(), 1)
+
+
+@on_virtual_clock
+async def test_failed_snapshot_is_deleted_and_not_repeated_at_once():
+    async def refuse_manifest(operation, name):
+        if operation == "put_object" and name.endswith(".manifest"):
+            raise StoreUnavailableError("the disk is full")
+
+    network = Network(1)
+    leader = await start_leader(network)
+    get_links(leader.stores)[0].before_request = refuse_manifest
+    leader.request_snapshot()
+    with pytest.raises(StoreUnavailableError):
+        await leader.write_snapshot([b"part"])
+    assert network.list_names("snapshots/") and not leader.is_snapshot_due
+    await asyncio.sleep(11)
+    assert not network.list_names("snapshots/") and leader.is_snapshot_due

@@ -28,6 +28,10 @@ class RetryHints:
 
     def record_contact(self, is_paused: bool, now: float) -> SavedHints | None:
         """Call whenever the store has confirmed the leader. Return a value that is due to be saved."""
+        if (step_seconds := now - self._contact_time) < 0:
+            # The clock was set back.
+            self._expiry_time += step_seconds
+            self._pause_start_time += step_seconds
         self._pause_start_time = min(self._pause_start_time, now) if is_paused else math.inf
         outage_seconds = max(now - self._contact_time, now - self._pause_start_time)
         if is_paused or outage_seconds > MIN_OUTAGE_SECONDS:

@@ -1,6 +1,7 @@
 """Packs old entries, and deletes the entries, blobs and snapshots that no committed state will need."""
 
 import asyncio
+import collections
 import contextlib
 import logging
 import math
@@ -35,6 +36,7 @@ if TYPE_CHECKING:
 PACKING_INTERVAL_SECONDS = 0.5
 
 WARNING_INTERVAL_SECONDS = 600.0
+MAX_FAILED_SNAPSHOT_COUNT = 64
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +47,7 @@ class GarbageCollector:
     def __init__(self, leader: "LogLeader") -> None:
         self.failed_deletion_count = 0
         """Of objects, each once for every attempt."""
+        self.failed_snapshot_stems = collections.deque[str](maxlen=MAX_FAILED_SNAPSHOT_COUNT)
         self._warning_time = -math.inf
         self._leader = leader
         self._stores = leader.stores
@@ -79,7 +82,9 @@ class GarbageCollector:
         is_complete &= await self._collect_entries(immediately)
         is_complete &= await self._collect_partial_packs(immediately)
         inventory = await _list_inventory(self._stores, SNAPSHOT_PREFIX)
-        obsolete_names = snapshots.select_obsolete_names(_merge_names(inventory))
+        names = _merge_names(inventory)
+        failed_names = {name for name in names if name.rpartition(".")[0] in self.failed_snapshot_stems}
+        obsolete_names = snapshots.select_obsolete_names(names - failed_names) | failed_names
         pinned_index = self._find_pinned_index()
         obsolete_names = {name for name in obsolete_names if parse_index(name) > pinned_index}
         return await self._delete_garbage(inventory, obsolete_names) and is_complete

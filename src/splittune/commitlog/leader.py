@@ -19,6 +19,7 @@ from splittune.commitlog.format import (
     EncodedEntry,
     Entry,
     LogPosition,
+    create_snapshot_stem,
     format_claim_name,
     format_entry_name,
     format_listing_start,
@@ -78,6 +79,7 @@ class LogLeader(ChainReader):
         self._replay_size_bytes = head.entry.replay_size_bytes
         self.snapshot_size_bytes = head.entry.snapshot_size_bytes
         self._snapshot_lock = asyncio.Lock()
+        self._snapshot_retry_time = 0.0
         self._unconfirmed_boot_ids: dict[Member, str] = {}
         self._confirmable_boot_ids: dict[Member, str] = {}
         self._collector = GarbageCollector(self)
@@ -86,6 +88,7 @@ class LogLeader(ChainReader):
     @property
     def is_snapshot_due(self) -> bool:
         is_due = self._replay_size_bytes > self._max_replay_size_bytes
+        is_due &= self._task.get_loop().time() >= self._snapshot_retry_time
         return is_due and not (self._snapshot_lock.locked() or self.chain.has_packing_backlog)
 
     @property
@@ -217,10 +220,16 @@ class LogLeader(ChainReader):
     async def _write_snapshot(self, batch: _Batch, parts: Iterable[bytes] | AsyncIterable[bytes]) -> None:
         async with self._snapshot_lock:
             await self._wait_for_batch(batch)
-            assert batch.snapshot_chain
-            self.snapshot_size_bytes = await snapshots.write_snapshot(
-                self.stores, batch.snapshot_chain, parts
-            )
+            assert batch.snapshot_chain and batch.snapshot_chain.position
+            stem = create_snapshot_stem(batch.snapshot_chain.position)
+            try:
+                size_bytes = await snapshots.write_snapshot(self.stores, batch.snapshot_chain, parts, stem)
+            except StoreUnavailableError:
+                # On a minority, its parts would take the space that the others need to recover.
+                self._collector.failed_snapshot_stems.append(stem)
+                self._snapshot_retry_time = asyncio.get_running_loop().time() + COLLECTION_INTERVAL_SECONDS
+                raise
+            self.snapshot_size_bytes = size_bytes
             self._replay_size_bytes = max(self._replay_size_bytes - batch.snapshot_replay_size_bytes, 0)
 
     async def _run(self, collection_interval_seconds: float | None) -> None:

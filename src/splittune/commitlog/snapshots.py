@@ -34,11 +34,11 @@ class Manifest(StoredObject):
 
 
 async def write_snapshot(
-    stores: StoreSet, chain: Chain, parts: Iterable[bytes] | AsyncIterable[bytes]
+    stores: StoreSet, chain: Chain, parts: Iterable[bytes] | AsyncIterable[bytes], stem: str = ""
 ) -> int:
     """Return the size of the parts in bytes."""
     assert chain.position
-    stem = create_snapshot_stem(chain.position)
+    stem = stem or create_snapshot_stem(chain.position)
     manifest, size_bytes = Manifest(stem + MANIFEST_SUFFIX, chain, []), 0
     async for part in parts if isinstance(parts, AsyncIterable) else _iterate_asynchronously(parts):
         manifest.part_names.append(f"{stem}.{len(manifest.part_names):06}")

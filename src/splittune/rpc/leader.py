@@ -31,6 +31,8 @@ PROBE_INTERVAL_SECONDS = 0.1
 """After a failed probe. A follower holds each one for a while, and answers at once if it is elected."""
 MIN_STORE_INTERVAL_SECONDS = 0.25
 MAX_STORE_INTERVAL_SECONDS = 5.0
+MAX_STORE_HOLD_SECONDS = 5.0
+"""A longer search connects to the store for each read."""
 MAX_FLEET_STORE_READS_PER_SECOND = 10
 """The election needs the store too, so the searching clients must not overload it."""
 STORE_INTERVAL_RATIO = 5
@@ -206,6 +208,7 @@ class LeaderClient:
         async with contextlib.AsyncExitStack() as stack:
             stores = self._open_stores()
             stack.push_async_callback(stores.close)
+            release_time = time.monotonic() + MAX_STORE_HOLD_SECONDS
             while True:
                 start_time, end_time = time.monotonic(), math.inf
                 try:
@@ -224,4 +227,9 @@ class LeaderClient:
                     self._record_failure(error)
                 except TimeoutError:
                     pass
-                await self._wait_between_store_reads(min(end_time, time.monotonic()) - start_time)
+                read_seconds = min(end_time, time.monotonic()) - start_time
+                if time.monotonic() >= release_time:
+                    # Searching shards could otherwise hold all connections that an aggregator needs.
+                    await stack.aclose()
+                    stack.push_async_callback((stores := self._open_stores()).close)
+                await self._wait_between_store_reads(read_seconds)
