@@ -56,6 +56,12 @@ VARIANTS = [
         },
     ),
     ("mistral", {"sliding_window": 128, "head_dim": 12}),
+    *((family, {"sliding_window": 5}) for family in ("mistral", "gemma3_text", "qwen2", "smollm3")),
+    *(
+        (family, {"sliding_window": 5, "use_sliding_window": True, "max_window_layers": 1})
+        for family in ("qwen2", "qwen3", "smollm3")
+    ),
+    ("smollm3", {"sliding_window": 5, "layer_types": ["sliding_attention", "full_attention"] * 2}),
     ("smollm3", {"no_rope_layers": [0, 1, 0, 1]}),
     *((family, {"lora_targets": "all-linear"}) for family in FAMILIES + LLAMA_VARIANTS),
     ("gpt2", {"lora_targets": "mlp.c_proj"}),

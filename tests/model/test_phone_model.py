@@ -56,6 +56,11 @@ def test_tiles_parts_and_threads_do_not_change_the_result(tmp_path, monkeypatch,
     assert compute_largest_error(spec, hidden_scale=100, **options) < 1e-3
 
 
+def test_sliding_window_equals_that_of_the_torch_model(tmp_path):
+    create_tiny_model("gemma3_text", tmp_path, sliding_window=5)
+    assert compute_largest_error(inspect_model(ModelSettings(name=str(tmp_path)))) < 1e-5
+
+
 @pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16, torch.float64])
 @pytest.mark.parametrize("family", ["gpt2", "llama"])
 def test_every_stored_type_is_read(tmp_path, family, dtype):

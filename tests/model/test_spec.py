@@ -157,12 +157,6 @@ def test_initial_adapters_have_the_distribution_of_peft(tmp_path):
     assert not torch.equal(weights, initialize_adapters(spec, seed=2))
 
 
-def test_sliding_window_limits_the_sample_length(tmp_path):
-    assert (
-        inspect_directory(create_tiny_model("mistral", tmp_path, sliding_window=64)).max_position_count == 64
-    )
-
-
 @pytest.mark.parametrize("targets", ["proj", "q_proj,", ()])
 def test_unknown_lora_target_is_refused_with_the_choices(tmp_path, targets):
     settings = ModelSettings(name=str(create_tiny_model("llama", tmp_path)), lora_targets=targets)

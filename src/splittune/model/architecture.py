@@ -46,7 +46,6 @@ class Architecture:
     head_size: int
     vocabulary_size: int
     max_position_count: int
-    """At most the sliding window, if there is one, within which windowed attention equals full attention."""
     activation: str
     norm_epsilon: float
     has_tied_head: bool
@@ -68,6 +67,9 @@ class Architecture:
     embedding_scale: float = 1.0
     score_scale: float | None = None
     """Of the attention scores. Default: `head_size**-0.5`."""
+    sliding_window: int | None = None
+    """In the blocks of `sliding_block_indexes`, a position attends only to this many, itself included."""
+    sliding_block_indexes: tuple[int, ...] = ()
     rotary_frequencies: tuple[tuple[float, ...], ...]
     """For each block. Empty for a block without a rotary embedding."""
 

@@ -19,6 +19,7 @@ class LoraAttention:
     def __init__(self, operations: Operations, block_index: int) -> None:
         architecture = operations.architecture
         self._rotary_frequencies = architecture.rotary_frequencies[block_index]
+        self._has_sliding_window = block_index in architecture.sliding_block_indexes
         names = architecture.names
         block_prefix = f"{names.blocks}.{block_index}."
         input_modules = [block_prefix + name for name in names.attention_inputs]
@@ -77,7 +78,8 @@ class LoraAttention:
         )
         del projected
         rotation = plan.rotations.get(self._rotary_frequencies)
-        attended, backpropagate_heads = _attend(operations, heads, plan, rotation)
+        mask = plan.sliding_mask if self._has_sliding_window else plan.mask
+        attended, backpropagate_heads = _attend(operations, heads, plan, mask, rotation)
         output = adapters.adapt_linear(self._output_module, self._output)
 
         def backward(gradient: Array, lora_gradient: Array, propagates: bool) -> Array | None:
@@ -111,7 +113,7 @@ class LoraAttention:
 
 
 def _attend(
-    operations: Operations, heads: Array, plan: AttentionPlan, rotation: Array | None
+    operations: Operations, heads: Array, plan: AttentionPlan, mask: Array, rotation: Array | None
 ) -> tuple[Array, Backward]:
     """Map the heads that `plan.input_indices` gathered to [row, head, value].
 
@@ -144,7 +146,7 @@ def _attend(
 
     queries, keys, values = split_parts(heads)
     scores = rotate_pairs(queries, rotation) @ rotate_pairs(keys, rotation).mT
-    operations.apply_softmax(view_bins(scores), plan.mask, scale)
+    operations.apply_softmax(view_bins(scores), mask, scale)
     weights = operations.convert_type(scores, heads.dtype)
     attended = operations.gather_rows((weights @ values).reshape(-1, head_size), plan.output_indices)
 

@@ -39,6 +39,8 @@ class AttentionPlan:
     """The inverse of `output_indices`. Slots that yield no row read a padding row."""
     mask: Array
     """float32 [bin_count, 1, bin_width, bin_width]: 0 where a slot may attend, else -inf."""
+    sliding_mask: Array
+    """Replaces `mask` in a block with a sliding window."""
     rotations: dict[tuple[float, ...], Array]
     """complex64 [bin_count, 1, bin_width, rotary_size / 2], for each block's rotary frequencies."""
 
@@ -113,6 +115,10 @@ def plan_attention(layout: PassLayout, operations: Operations) -> AttentionPlan:
         input_gradient_indices.append(index_slots(head_count) + first_head * slot_rows.size)
         first_head += head_count
     slot_positions = operations.upload_array(positions[slot_rows])
+    mask = sliding_mask = _build_mask(operations, slot_positions)
+    if position_count > (window := architecture.sliding_window or position_count):
+        is_outside = slot_positions[..., None] >= slot_positions[..., None, :] + window
+        sliding_mask = operations.library.where(is_outside, -np.inf, mask)
     return AttentionPlan(
         row_count=row_count,
         padded_row_count=padded_row_count,
@@ -127,7 +133,8 @@ def plan_attention(layout: PassLayout, operations: Operations) -> AttentionPlan:
         output_gradient_indices=move_indices(
             gradient_rows * head_counts[0] + np.arange(head_counts[0])[:, None]
         ),
-        mask=_build_mask(operations, slot_positions),
+        mask=mask,
+        sliding_mask=sliding_mask,
         rotations={
             frequencies: _build_rotation(operations, slot_positions, frequencies)
             for frequencies in set(architecture.rotary_frequencies) - {()}

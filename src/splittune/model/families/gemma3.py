@@ -1,14 +1,12 @@
 """Gemma 3, text only: four norms a block, and separate rotary embeddings in local and global blocks."""
 
 from dataclasses import replace
-from typing import Literal
 
 from splittune.model.architecture import Architecture
 from splittune.model.families import llama
 from splittune.model.families.fields import (
     Config,
     read_activation,
-    read_block_values,
     read_field,
     read_size,
     require_values,
@@ -32,7 +30,6 @@ DEFAULTS = {
     "rope_local_base_freq": 1e4,
     "tie_word_embeddings": True,
 }
-LayerType = Literal["sliding_attention", "full_attention"]
 
 
 def parse_config(config: Config) -> Architecture:
@@ -43,11 +40,9 @@ def parse_config(config: Config) -> Architecture:
     full = _parse_layer_type(config, "full_attention")
     sliding = _parse_layer_type(config, "sliding_attention")
     period = read_size(config, "sliding_window_pattern", 6)
-    default_types = [
-        "sliding_attention" if (index + 1) % period else "full_attention" for index in range(full.block_count)
-    ]
+    default_flags = [(index + 1) % period > 0 for index in range(full.block_count)]
     return replace(
-        full,
+        llama.add_sliding_window(full, config, default_flags),
         names=NAMES,
         activation=read_activation(config, "hidden_activation", "gelu_pytorch_tanh"),
         norm_weight_offset=1.0,
@@ -55,18 +50,18 @@ def parse_config(config: Config) -> Architecture:
         score_scale=read_size(config, "query_pre_attn_scalar", 256) ** -0.5,
         rotary_frequencies=tuple(
             (full if layer_type == "full_attention" else sliding).rotary_frequencies[0]
-            for layer_type in read_block_values(config, "layer_types", LayerType, default_types)
+            for layer_type in llama.read_layer_types(config, default_flags)
         ),
     )
 
 
-def _parse_layer_type(config: Config, layer_type: LayerType) -> Architecture:
+def _parse_layer_type(config: Config, layer_type: llama.LayerType) -> Architecture:
     """Describe the model as if all its blocks had `layer_type`."""
-    rope_by_type = read_field(config, "rope_parameters", dict[LayerType, Config | None] | None) or {}
+    rope_by_type = read_field(config, "rope_parameters", dict[llama.LayerType, Config | None] | None) or {}
     rope = rope_by_type.get(layer_type) or {}
     if layer_type == "full_attention":
         rope |= read_field(config, "rope_scaling", Config | None) or {}
     else:
         rope = {"rope_theta": config["rope_local_base_freq"]} | rope
     overrides = {"rope_parameters": rope, "rope_scaling": None, "mlp_bias": False}
-    return llama.parse_config(config | overrides, has_sliding_window=True)
+    return llama.parse_config(config | overrides)

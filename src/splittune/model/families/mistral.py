@@ -11,4 +11,5 @@ def parse_config(config: Config) -> Architecture:
     # With layer_types, transformers loads the checkpoint as another family.
     require_values(config, layer_types=None)
     config = DEFAULTS | config | {"attention_bias": False, "mlp_bias": False}
-    return llama.parse_config(config, has_sliding_window=True)
+    base = llama.parse_config(config)
+    return llama.add_sliding_window(base, config, [True] * base.block_count)
