@@ -1,14 +1,17 @@
 """Threads that return futures. Unlike a `ThreadPoolExecutor`'s, they run after the main thread ends."""
 
 import functools
+import os
 import queue
 import threading
+import time
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from typing import Any, TypeVar
 
 Result = TypeVar("Result")
+_EXIT_POLL_SECONDS = 0.0002
 _JobQueue = queue.SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None]
 
 
@@ -44,8 +47,21 @@ class ThreadPool(Executor):
         for future in list(self._pending) if cancel_futures else ():
             future.cancel()
         self._stop_threads()
-        for thread in self._threads if wait else ():
-            thread.join()
+        if wait:
+            for thread in self._threads:
+                _join_native_thread(thread)
+            # The system may reuse their IDs before another call.
+            self._threads = []
+
+
+def _join_native_thread(thread: threading.Thread) -> None:
+    """Before Python 3.13, `join` returns before the destructors of the thread's native state have run.
+
+    MKL's takes a spin lock. A child that is forked meanwhile would wait for that lock forever.
+    """
+    thread.join()
+    while os.access(f"/proc/self/task/{thread.native_id}", os.F_OK):
+        time.sleep(_EXIT_POLL_SECONDS)
 
 
 def _run_jobs(jobs: _JobQueue, initialize: Callable[[], None]) -> None:
