@@ -9,6 +9,8 @@ SCALE_ROUND_COUNT = 6
 """The first rounds, in which the weights are still close to the initial ones."""
 SCALE_FRACTION = 0.2
 """The first-order gain of shrinking every matrix by this fraction counts as attainable."""
+MEMORIZED_SCALE_FRACTION = 0.02
+"""A negative slope shows that the weights were fitted to this text, so it discounts the steps' gain."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,7 +24,8 @@ class AdapterFit:
 
     @property
     def excess_loss(self) -> float:
-        return SCALE_FRACTION * max(self.scale_slope, 0.0) + self.peak_step_gain
+        fraction = SCALE_FRACTION if self.scale_slope > 0 else MEMORIZED_SCALE_FRACTION
+        return max(fraction * self.scale_slope + self.peak_step_gain, 0.0)
 
     def add_round(
         self, round_index: float, scale_slope: float, step_gain: float, is_first_epoch: bool
