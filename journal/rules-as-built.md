@@ -91,9 +91,9 @@ deletes its entries. While it commits, it also writes all unpacked entries as on
 **Recovery.** An old store does not list the epochs that it has lost, so a leader of one could replace all later commits. `admin recover` therefore first commits in an epoch
 above the Unix time, which needs a clock that is not behind that of the last recovery. With a gap, it needs all replicas, and continues after the last entry that loads.
 
-**Copies.** `copy_log` serves backup and restore beside a running leader. It copies a snapshot, then follows the log until it has all blobs and packs of one position,
-then copies the unpacked entries, with claims that have no address. An interrupted copy cannot be opened, and a second call completes it. `repair_log` puts back single lost
-claims, entries, packs and blobs from a copy, and never changes the last entry.
+**Copies.** `copy_log` serves backup and restore beside a running leader. It [pins](bugs/backup-over-slow-link.md) one position, and copies its snapshot, blobs and packs, then a
+partial pack and the unpacked entries, with claims that have no address. It [reads the copy back](bugs/copies-without-proof.md) before it writes the last entry. A copy cannot be
+opened before its partial pack, and a second call completes it. `repair_log` puts back single lost claims, entries, packs and blobs from a copy, and never changes the last entry.
 
 ### A replaced store
 

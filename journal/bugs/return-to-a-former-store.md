@@ -8,6 +8,8 @@
 | A run could not return to a store on which servers had held an election after it left | The same | The same |
 | An interrupted return left both stores open, so an outdated directory could revoke a phone in the wrong one | The first copy, which precedes the closing, replaced the former store's closed state | For a closed target, it copies only blobs |
 | A copy that was interrupted after its claim left the destination unreadable | A higher claim hides whether the last entry is committed | The claim names that entry |
+| After the first fix, a tester found that one record after the closing, such as the mark of a new format, still blocked a move | The last record was taken for the closing one | It is the last that names the target |
+| The same tester found that `restore` did not repair a pack from a backup that had its entries unpacked | It copied only objects of the same name | It builds the pack |
 | `init --after` a halted run failed if its newest version was lost | It read only the best version | It takes the newest that survives |
 
 **Rejected.** Deleting the destination's log first: a crash between two deletions would reopen an older state. Merging into an open destination: its servers could acknowledge a step
@@ -18,4 +20,5 @@ aggregator. It kills each command after a random number of requests, repeats it,
 a store unreadable for commands until the next election. That loses nothing, and the error says to start an aggregator.
 
 **Tests.** `test_newer_backup_replaces_a_halted_old_copy_unless_that_has_saved_more`, `test_run_returns_to_a_store_in_which_servers_have_held_elections`,
+`test_record_after_the_closing_blocks_neither_a_repeated_move_nor_a_return`, `test_pack_is_rebuilt_from_a_backup_that_has_its_entries`,
 `test_return_that_crashes_at_any_write_never_leaves_both_stores_open`, and `test_next_run_continues_from_the_newest_version_that_a_halted_run_still_has`.

@@ -198,3 +198,25 @@ async def test_log_that_awaits_packing_is_not_copied_into_one_object(monkeypatch
     await copy_log(network.connect(), backup.connect())
     assert max(map(len, backup.replicas[0].disk.files.values())) < 1000
     assert await read_records(backup.connect()) == state.records
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+@pytest.mark.parametrize("is_deleted", [False, True])
+@on_virtual_clock
+async def test_pack_is_rebuilt_from_a_backup_that_has_its_entries(monkeypatch, is_deleted, has_snapshot):
+    network, backup, state = Network(1), Network(1).connect(), RecordList()
+    leader = await start_leader(network)
+    await commit_records(leader, 12, state)
+    await copy_log(network.connect(), backup)
+    monkeypatch.setattr("splittune.commitlog.packs.MAX_PACK_ENTRY_COUNT", 10)
+    await commit_records(leader, 20, state)
+    await asyncio.sleep(60)
+    if has_snapshot:
+        await leader.write_snapshot(state.encode_parts())
+    await leader.close()
+    files, name = network.replicas[0].disk.files, network.list_full_packs()[0]
+    content = files.pop(name)
+    if not is_deleted:
+        files[name] = b"damaged"
+    assert await repair_log(backup, network.connect())
+    assert files[name] == content

@@ -332,6 +332,17 @@ def test_run_returns_to_a_store_in_which_servers_have_held_elections(stores, ele
     assert stores.count_steps("first", "second") == [3, None]
 
 
+def test_record_after_the_closing_blocks_neither_a_repeated_move_nor_a_return(stores):
+    """A repeated closing leaves one, as does the first leader of a closed log of an earlier format."""
+    stores.move("first", "second")
+    stores.add_step("second")
+    with stores.open_ledger("first") as ledger:
+        ledger.set_moved_to(ledger.read_moved_to())
+    stores.move("first", "second")
+    stores.move("second", "first")
+    assert stores.count_steps("first", "second") == [2, None]
+
+
 @pytest.mark.parametrize("has_own_step", [False, True])
 @pytest.mark.parametrize("election_count", [0, 5])
 def test_newer_backup_replaces_a_halted_old_copy_unless_that_has_saved_more(

@@ -161,13 +161,16 @@ async def read_back_log(
     return await _visit_live_blobs(follower, read_blob, lambda: _catch_up(follower))
 
 
-async def find_last_record(stores: StoreSet) -> LogPosition:
-    """Return the position of the last entry with a record. Later ones only maintain the log."""
+async def find_last_record(stores: StoreSet, content: bytes = b"") -> LogPosition:
+    """Return the position of the last entry with a record that contains `content`."""
     follower = LogFollower(stores)
     await _catch_up(follower)
     first_index = follower.chain.packed_count
     while True:
-        positions = [position async for position, records in follower.iterate_entries(first_index) if records]
+        entries = follower.iterate_entries(first_index)
+        positions = [
+            position async for position, records in entries if any(content in item for item in records)
+        ]
         if positions or not first_index:
             return positions[-1] if positions else follower.position
         first_index = max(2 * first_index - follower.chain.next_index, 0)
@@ -186,7 +189,7 @@ async def repair_log(source: StoreSet, destination: StoreSet) -> int:
     Its last entry stays the same, so it is safe beside a leader. Raises `ObjectLostError` if it cannot be
     opened afterwards.
     """
-    _, last_name = await _list_destination(destination)
+    stored_names, last_name = await _list_destination(destination)
     original, repaired = LogFollower(source), LogFollower(destination)
     await original.catch_up()
     repaired_names: set[str] = set()
@@ -202,8 +205,8 @@ async def repair_log(source: StoreSet, destination: StoreSet) -> int:
     async def repair_object(name: str) -> None:
         # The source's own losses are for the leader to report.
         with contextlib.suppress(ObjectLostError):
-            content = original.chain.find_unpacked_entry(name) or await source.read_object(name)
-            await destination.write_object(name, content)
+            content = original.chain.find_unpacked_entry(name) or _build_pack(original.chain, name)
+            await destination.write_object(name, content or await source.read_object(name))
             repaired_names.add(name)
 
     async def find_lost_objects(names: Iterable[str], max_call_count: int) -> list[str]:
@@ -218,6 +221,7 @@ async def repair_log(source: StoreSet, destination: StoreSet) -> int:
     last_index = parse_index(last_name) if last_name else -1
     packs = {name for name in original.chain.live_blobs if name.startswith(PACK_PREFIX)}
     names = [name for name in packs if parse_pack_indices(name)[-1] < last_index]
+    names += [name for name in stored_names if _has_pack_entries(original.chain, name)]
     claim_names = [
         name for name in (await quorum.list_quorum(source, "")).list_names() if name.endswith(CLAIM_SUFFIX)
     ]
@@ -248,10 +252,26 @@ async def repair_log(source: StoreSet, destination: StoreSet) -> int:
             "them up with `splittune admin RUN recover --discard-entries`"
         ) from None
     await repair_blobs((repaired.chain.live_blobs & original.chain.live_blobs) - packs)
+    await repair_blobs(name for name in repaired.chain.live_blobs if _has_pack_entries(original.chain, name))
     # Where the two histories differ, the objects were not lost, and no reader follows them.
     epochs = (epoch for _, epoch in repaired.chain.epoch_starts)
     own_names = {*_list_unpacked_names(repaired.chain), *map(format_claim_name, epochs)}
     return len(repaired_names & (own_names | repaired.chain.live_blobs))
+
+
+def _has_pack_entries(chain: Chain, name: str) -> bool:
+    """Whether `name` is a full pack of entries that are still unpacked in `chain`."""
+    if not name.startswith(PACK_PREFIX) or name.endswith(PARTIAL_SUFFIX):
+        return False
+    last_entry = chain.find_unpacked_entry(parse_last_entry_name(name))
+    return last_entry is not None and parse_pack_indices(name).start >= chain.packed_count
+
+
+def _build_pack(chain: Chain, name: str) -> bytes | None:
+    if not _has_pack_entries(chain, name):
+        return None
+    offsets = (index - chain.packed_count for index in parse_pack_indices(name))
+    return msgspec.msgpack.encode([chain.unpacked_entries[offset] for offset in offsets])
 
 
 class _SnapshotReader:

@@ -127,10 +127,14 @@ async def _has_obsolete_tail(destination: StoreSet, source: StoreSet) -> bool:
     state = LedgerState()
     own, other = LogFollower(destination, state), LogFollower(source)
     await asyncio.gather(own.catch_up(), other.catch_up())
-    if not (state.deployment.status.moved_to or state.deployment.status.halt_reason):
+    if moved_to := state.deployment.status.moved_to:
+        own_position = await find_last_record(destination, moved_to.encode())
+        other_position = await find_last_record(source)
+    elif state.deployment.status.halt_reason:
+        own_position = await find_last_acknowledgement(destination)
+        other_position = await find_last_acknowledgement(source)
+    else:
         return False
-    find_position = find_last_record if state.deployment.status.moved_to else find_last_acknowledgement
-    own_position, other_position = await asyncio.gather(find_position(destination), find_position(source))
     return other.contains_position(own_position) and not own.contains_position(other_position)
 
 

@@ -163,7 +163,10 @@ def _hand_over_log(
         _copy_for_move(access, target)
     except LogExistsError:
         # An earlier attempt has opened the target, or servers have used it without the last copy.
-        position = read_log(find_last_record, access.store, log_id)
+        # The closing record is the last that names the target.
+        position = read_log(
+            functools.partial(find_last_record, content=moved_to.encode()), access.store, log_id
+        )
         read_log(functools.partial(read_back_log, position=position), target, log_id)
 
 
