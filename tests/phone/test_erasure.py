@@ -68,6 +68,13 @@ def test_withdrawal_with_a_damaged_database_deletes_the_pages_of_the_dictionary(
     assert withdraw_phone(phone.harness.runtime, phone.directory) and not phone.list_own_references()
 
 
+def test_withdrawal_erases_the_highest_id(phone):
+    phone.train([Message("sms/+15550100", KEPT)], max_bytes=0)
+    assert phone.has_text_on_disk("sms/+15550100")
+    assert withdraw_phone(phone.harness.runtime, phone.directory)
+    assert not phone.has_text_on_disk("sms/+15550100")
+
+
 def test_phone_trains_again_after_damage_to_both_its_database_and_its_marker(phone):
     phone.train([Message(1, DELETED)])
     for name in (DATABASE_FILE_NAME, MARKER_FILE_NAME):

@@ -130,14 +130,16 @@ def test_restore_skips_no_more_random_ids_than_it_has_lost(phone, tmp_path):
     assert phone.list_trained_texts(messages) == {"text d", "text c", "text b"}
 
 
-def test_restore_skips_no_later_id_with_a_long_common_prefix(phone, tmp_path):
+@pytest.mark.parametrize("has_lost_message", [False, True])
+def test_restore_skips_no_later_id_with_a_long_common_prefix(phone, tmp_path, has_lost_message):
     messages = [Message(f"content://messages/{1_800_000_000 + index}", f"text {index}") for index in range(4)]
     phone.train(messages[:1])
     shutil.copytree(phone.directory, tmp_path / "backup")
     phone.train(messages[:2])
     phone.directory = tmp_path / "backup"
+    listed = messages if has_lost_message else [messages[0], *messages[2:]]
 
-    assert phone.list_trained_texts(messages) == {"text 2", "text 3"}
+    assert phone.list_trained_texts(listed) == {"text 2", "text 3"}
 
 
 def test_duplicate_id_of_any_size_is_refused(phone):

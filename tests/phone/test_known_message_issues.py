@@ -62,3 +62,10 @@ def test_step_of_a_kill_trains_both_adapters_although_its_batch_loses_a_message(
         phone.train(MESSAGES, hooks=create_crash_hooks(StepStage.COMMITTED))
     phone.train(MESSAGES[1:])
     assert 0 in phone.list_covered_step_indexes()
+
+
+@mark_known_issue("later checkpoints must cover the highest ID, since a restore may bring its message back")
+def test_deletion_erases_the_highest_id(phone):
+    phone.train([Message("sms/+15550100", FIRST.text)])
+    phone.train([])
+    assert not phone.has_text_on_disk("sms/+15550100")

@@ -1,4 +1,4 @@
-"""Write app directories of format 3. Run it with commit 72c04c1f, from the root of its source:
+"""Write app directories of format 3. Run it with release 0.5.0, from the root of its source:
 
     PYTHONPATH=$PWD python PATH/TO/create_phone_fixture.py OUTPUT.tar.xz
 

@@ -1,4 +1,4 @@
-"""App directories that commit 72c04c1f wrote (create_phone_fixture.py) open without their package."""
+"""App directories that release 0.5.0 wrote (create_phone_fixture.py) open without their package."""
 
 import contextlib
 import json

@@ -1,4 +1,4 @@
-"""Converts the records of a phone's database in format 3, which held one run and had no checkpoints."""
+"""Converts the records of a phone's database in format 3 (0.5.0), with one run and no checkpoints."""
 
 from collections.abc import Iterator
 from pathlib import Path

@@ -2,7 +2,7 @@
 
 A checkpoint is the count of sent batches, by which servers order them. The encrypted rest is the count of the
 phone's message IDs, the start of the step's run ID, the digest of the IDs that no run has taken, and the
-start and the digest of the highest sort key.
+highest sort key.
 """
 
 import functools
@@ -23,7 +23,8 @@ from splittune.phone.state.unconfirmed import compute_enrolment_digest
 from splittune.phone.state.withdrawals import PendingWithdrawal
 
 MAX_WAITING_LOCALE_COUNT = 10
-_KEY_PREFIX_BYTES = 16
+_KEY_PART_BYTES = 16
+_TRUNCATED_FLAG = 128
 
 logger = logging.getLogger(__name__)
 
@@ -37,11 +38,9 @@ def seal_checkpoint(state: PhoneState, run_id: bytes) -> bytes:
     )
     waiting = (item for item in state.listed_messages or () if messages.get_record(item.key) is None)
     digest = _compute_set_digest(_select_ids_up_to(waiting, identity.highest_sort_key))
-    highest = max(identity.highest_sort_key, identity.lost_sort_key if identity.lost_key_digest else b"")
-    content = id_count.to_bytes(4) + run_id[:2] + digest.to_bytes(6)
-    content += highest[:_KEY_PREFIX_BYTES].ljust(_KEY_PREFIX_BYTES, b"\0") + _compute_key_digest(
-        state, highest
-    )
+    is_bound_unknown = identity.lost_id_count and identity.encoded_lost_sort_key
+    sort_key = _encode_sort_key(state, b"\xff" if is_bound_unknown else identity.highest_sort_key)
+    content = id_count.to_bytes(4) + run_id[:2] + digest.to_bytes(6) + sort_key
     return header + AESSIV(identity.message_secret).encrypt(content, [header])
 
 
@@ -87,16 +86,16 @@ def record_lost_ids(state: PhoneState, sealed: bytes, joined_run: PhoneRun | Non
     known_count = state.messages.count_settled_ids() - len(_select_recent_ids(state))
     known_count += identity.joined_erased_id_count
     identity.lost_id_count = max(int.from_bytes(content[:4]) - known_count, 0)
-    identity.waiting_digest, identity.lost_key_digest = int.from_bytes(content[6:12]), content[-4:]
-    identity.lost_sort_key = content[12:-4].ljust(MAX_SORT_KEY_BYTES, b"\xff")
+    identity.waiting_digest = int.from_bytes(content[6:12])
+    identity.lost_sort_key, identity.encoded_lost_sort_key = b"\xff", content[12:]
     state.database.commit()
 
 
 def skip_lost_ids(state: PhoneState) -> bool:
     """Erase the new messages that lost sessions may have sent, and return whether there were any."""
     identity = state.identity
-    if identity.lost_key_digest:
-        _find_lost_sort_key(state)
+    if identity.encoded_lost_sort_key:
+        _decode_lost_sort_key(state)
     if not identity.lost_id_count:
         return False
     recent = _select_recent_ids(state)
@@ -124,21 +123,30 @@ def skip_lost_ids(state: PhoneState) -> bool:
     return bool(lost)
 
 
-def _compute_key_digest(state: PhoneState, sort_key: bytes) -> bytes:
-    return state.messages.compute_digest(b"k" + sort_key)[:4]
+def _encode_sort_key(state: PhoneState, key: bytes) -> bytes:
+    """Return 20 bytes. A long key's prefix that all listed IDs share is replaced by its length and digest."""
+    length = max(min(state.identity.common_prefix_length, len(key) - _KEY_PART_BYTES, _TRUNCATED_FLAG - 1), 0)
+    header = length + _TRUNCATED_FLAG * (len(key) > length + _KEY_PART_BYTES)
+    part = key[length : length + _KEY_PART_BYTES].ljust(_KEY_PART_BYTES, b"\0")
+    return bytes([header]) + _compute_prefix_digest(state, key[:length]) + part
 
 
-def _find_lost_sort_key(state: PhoneState) -> None:
-    """Replace the bound by the key itself, if that is listed. Long IDs may all start with the same bytes."""
-    identity = state.identity
-    prefix = identity.lost_sort_key[:_KEY_PREFIX_BYTES].rstrip(b"\0")
-    listed = (compute_sort_key(item.encoded_id) for item in state.listed_messages or () if item.encoded_id)
-    for key in listed:
-        if key.startswith(prefix) and _compute_key_digest(state, key) == identity.lost_key_digest:
-            identity.lost_sort_key, identity.lost_key_digest = key, b""
+def _decode_lost_sort_key(state: PhoneState) -> None:
+    """Stage the bound, once a listed ID has its prefix."""
+    identity, encoded = state.identity, state.identity.encoded_lost_sort_key
+    is_truncated, length = divmod(encoded[0], _TRUNCATED_FLAG)
+    ids = (item.encoded_id for item in state.listed_messages or () if item.encoded_id)
+    for prefix in {compute_sort_key(item)[:length] for item in ids} if length else [b""]:
+        if _compute_prefix_digest(state, prefix) == encoded[1:4]:
+            key = (prefix + encoded[4:]).ljust(MAX_SORT_KEY_BYTES * is_truncated, b"\xff")
+            identity.lost_sort_key, identity.encoded_lost_sort_key = key, b""
             identity.highest_sort_key = max(identity.highest_sort_key, key)
             state.stage_identity()
             return
+
+
+def _compute_prefix_digest(state: PhoneState, prefix: bytes) -> bytes:
+    return state.messages.compute_digest(b"k" + prefix)[:3]
 
 
 def _find_waiting_messages(messages: list[ListedMessage], digest: int) -> list[ListedMessage]:

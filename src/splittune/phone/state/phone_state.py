@@ -1,6 +1,7 @@
 """A phone's state directory: its identity, its messages and its runs."""
 
 import contextlib
+import os
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -206,10 +207,13 @@ class PhoneState:
                 for item in self.listed_messages or ()
                 if item.encoded_id and item.text
             }
-            highest = max([identity.highest_sort_key, *map(compute_sort_key, ids.values())])
+            sort_keys = list(map(compute_sort_key, ids.values()))
+            highest = max([identity.highest_sort_key, *sort_keys])
             waiting_count = sum(self.messages.get_record(key) is None for key in ids)
             if (highest, waiting_count) != (identity.highest_sort_key, identity.waiting_id_count):
                 identity.highest_sort_key, identity.waiting_id_count = highest, waiting_count
+                prefix = os.path.commonprefix([highest, *sort_keys])  # noqa: RUF071  # These are no paths.
+                identity.common_prefix_length = len(prefix)
                 self.stage_identity()
         self.messages.add_fingerprints(self.listed_messages or ())
         if self.listed_messages:
@@ -335,6 +339,8 @@ class PhoneState:
             deployment_id=b"",
             ended_run_ids=(),
             enrolment=None,
+            highest_sort_key=b"",
+            lost_sort_key=self.identity.lost_sort_key if self.identity.lost_id_count else b"",
             unconfirmed_batches=tuple(
                 replace(batch, filter_hashes=b"") for batch in self.identity.unconfirmed_batches
             ),

@@ -45,6 +45,9 @@ class Identity(msgspec.Struct, kw_only=True):
     sent_batch_count: int = 0
     """A server's checkpoint with a higher count shows that a restore has lost sessions."""
     highest_sort_key: bytes = b""
+    """It reveals that ID, so a withdrawal erases it."""
+    common_prefix_length: int = 0
+    """Of that key and those of the list that last raised it."""
     waiting_id_count: int = 0
     """Listed IDs that no run has taken. `highest_sort_key` covers them, so a checkpoint must count them."""
     erased_id_count: int = 0
@@ -55,8 +58,8 @@ class Identity(msgspec.Struct, kw_only=True):
     """IDs that lost sessions may have sent, and that no list has had since."""
     lost_sort_key: bytes = b""
     """None of those is higher."""
-    lost_key_digest: bytes = b""
-    """Of their highest sort key, while `lost_sort_key` is only a bound from its first bytes."""
+    encoded_lost_sort_key: bytes = b""
+    """As in the checkpoint, until a list has its prefix. Meanwhile `lost_sort_key` is above all keys."""
     waiting_digest: int = 0
     """Of the keys of those that no run had taken."""
     may_be_copy: bool = False
@@ -71,7 +74,7 @@ class Identity(msgspec.Struct, kw_only=True):
     def assume_lost_ids(self) -> None:
         """Without a checkpoint, all IDs of the next list that has new ones count as trained."""
         self.lost_id_count, self.lost_sort_key, self.waiting_digest = 1, b"\xff", 0
-        self.lost_key_digest = b""
+        self.encoded_lost_sort_key = b""
 
     def derive_key(self, purpose: bytes) -> bytes:
         return hmac.digest(self.secret, purpose, "sha256")
