@@ -14,6 +14,17 @@
 - **Without a verdict,** 72c04c1f only warned (found by a model's review). Now the adapters are refused if the last quarter's training loss exceeds the first round's, and
   perplexity on the bundled English text is over 25% above the start's. Each sign alone would refuse good runs in other languages. pythia-14m at a rate of 0.3 went
   from 7.5 to 15.8 nats, and from 1,869 to 49 million. The model is loaded only after the first sign. A run that overfits, or is only slightly worse, still needs an evaluation.
+- **The English text alone missed** runs whose held-out perplexity had doubled to quadrupled (found by a model as tester): the base model predicts its slang so badly that gains hide
+  the damage. Leaving out end tokens helped little. So the package's multilingual text counts too, at 20 times the start's perplexity. One run of pythia-14m on 8 phones each:
+
+  | Learning rate | Held-out, from 139 | English, from 1,869 | Multilingual, from 158 |
+  | --- | --- | --- | --- |
+  | 0.002 | 80 | 1,003 | 225 |
+  | 0.006 | 96 | 1,073 | 641 |
+  | 0.010 | 325 | 1,937 | 11,570 |
+  | 0.012 | 584 | 1,896 | 86,890 |
+
+  The factor was chosen on these runs. With it, three further bad runs of the same model were refused.
 - **Tests:** `tests/cli/test_bad_adapters.py`.
 
 ## Other base weights

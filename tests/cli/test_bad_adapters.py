@@ -11,6 +11,8 @@ from tokenizers import Tokenizer
 import splittune
 from splittune import example
 from splittune.cli.main import main
+from splittune.config.data import DataFileSettings
+from splittune.phone.data.reader import iterate_rows
 from splittune.report import divergence
 from splittune.report.rounds import RoundHistory
 from splittune.run.directory import RunDirectory
@@ -113,7 +115,12 @@ def test_unevaluated_run_is_refused_if_both_its_training_loss_and_the_example_pe
     assert "Nothing has evaluated" in run_cli(*arguments, "--force")
     # A rising training loss alone may come from a change of the active phones' languages.
     monkeypatch.setattr(divergence, "MAX_EXAMPLE_PERPLEXITY_RATIO", 1000)
+    monkeypatch.setattr(divergence, "MAX_MULTILINGUAL_PERPLEXITY_RATIO", 1000)
     assert "Nothing has evaluated" in run_cli(*arguments)
+    texts = [row.text for row in iterate_rows(example.HELD_OUT_PATH, DataFileSettings())]
+    monkeypatch.setattr(divergence, "read_message_groups", lambda: [texts])
+    monkeypatch.setattr(divergence, "MAX_MULTILINGUAL_PERPLEXITY_RATIO", 1.25)
+    assert "bundled multilingual text" in run_cli(*arguments, expected_status=2)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only held-out text shows overfitting")

@@ -6,12 +6,13 @@ from collections.abc import Sequence
 import torch
 
 from splittune import example
+from splittune.codec.weights.calibration_text import read_message_groups
 from splittune.config.data import DataFileSettings
 from splittune.config.model import ComputeSettings
 from splittune.errors import ConfigurationError
 from splittune.ledger.records import Stream
 from splittune.report.evaluation import Evaluator
-from splittune.report.held_out import build_evaluation_batches, read_held_out_file
+from splittune.report.held_out import HeldOutText, build_evaluation_batches, read_held_out_file
 from splittune.report.rounds import summarize_rounds
 from splittune.report.verdicts import Verdict
 from splittune.report.version_selection import VersionSelection
@@ -19,6 +20,8 @@ from splittune.run.directory import RunDirectory
 
 LATE_ROUND_FRACTION = 0.25
 MAX_EXAMPLE_PERPLEXITY_RATIO = 1.25
+MAX_MULTILINGUAL_PERPLEXITY_RATIO = 20
+"""Gains on the example's slang can hide damage. Good runs forget other languages too, but far less."""
 
 
 def require_no_divergence(
@@ -28,9 +31,9 @@ def require_no_divergence(
     model_name: str | None,
     alternative: str,
 ) -> None:
-    """Raise if there are no `verdicts`, and both the training loss and that on the bundled text have risen.
+    """Raise if there are no `verdicts`, and both the training loss and that on a bundled text have risen.
 
-    Neither suffices: the first follows the languages of the active phones, and the second is for English.
+    Neither suffices: the first follows the languages of the active phones, and the second is not the users'.
     """
     if verdicts:
         return
@@ -42,15 +45,20 @@ def require_no_divergence(
     if not losses or (late_loss := statistics.fmean(late_losses)) <= losses[0]:
         return
     spec = run.bundle.inspect_model(model_name)
-    text = build_evaluation_batches(read_held_out_file(example.HELD_OUT_PATH, DataFileSettings()), spec)
     with run.open_ledger() as ledger:
-        start_weights = torch.tensor(ledger.read_adapters(0).weights)
-    start, selected = Evaluator(spec, ComputeSettings()).evaluate_all(
-        [start_weights, torch.tensor(selection.adapters.weights)], text.batches
-    )
-    if selected.perplexity > MAX_EXAMPLE_PERPLEXITY_RATIO * start.perplexity:
-        raise ConfigurationError(
-            f"{selection.label} has diverged: the training loss rose from {losses[0]:.2f} to "
-            f"{late_loss:.2f}, and perplexity on the bundled English text from {start.perplexity:.4g} to "
-            f"{selected.perplexity:.4g}. Try a lower --learning-rate. {alternative}"
-        )
+        start_weights = ledger.read_adapters(0).weights
+    weight_sets = list(map(torch.tensor, (start_weights, selection.adapters.weights)))
+    evaluator = Evaluator(spec, ComputeSettings())
+    example_text = read_held_out_file(example.HELD_OUT_PATH, DataFileSettings())
+    multilingual_text = HeldOutText({"": [text for group in read_message_groups() for text in group]}, None)
+    for name, text, max_ratio in (
+        ("English", example_text, MAX_EXAMPLE_PERPLEXITY_RATIO),
+        ("multilingual", multilingual_text, MAX_MULTILINGUAL_PERPLEXITY_RATIO),
+    ):
+        start, selected = evaluator.evaluate_all(weight_sets, build_evaluation_batches(text, spec).batches)
+        if selected.perplexity > max_ratio * start.perplexity:
+            raise ConfigurationError(
+                f"{selection.label} has diverged: the training loss rose from {losses[0]:.2f} to "
+                f"{late_loss:.2f}, and perplexity on the bundled {name} text from {start.perplexity:.4g} to "
+                f"{selected.perplexity:.4g}. Try a lower --learning-rate. {alternative}"
+            )
