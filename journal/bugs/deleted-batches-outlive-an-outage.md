@@ -15,6 +15,11 @@ every phone that has deleted a message, for as long as one member is down.
 
 **Cost.** Such a phone loses all its references, and so sends one keyframe for each batch. The ledger keeps one order for each such request.
 
+**A late upload** had the same effect, as another model found when it tested that fix. A cut-off shard retried its uploads for 60 s, and so wrote 16
+references after the phone had deleted their batches through another shard. A shard now uploads only with a recent view. When that returns, it deletes the names
+whose upload was pending, since a request may have arrived late. A request that arrives even later can still leave one copy. The deletion costs at most one keyframe for each
+(`test_shard_that_was_cut_off_leaves_no_reference_that_awaited_its_upload`).
+
 **Still open:** a store that returns with a disk from before a confirmed deletion keeps the copies until the phone finishes
 (`test_dropped_batch_is_deleted_again_from_an_old_disk`). By the code, so do the private directories of a phone's earlier shards under PostgreSQL.
 The phone has erased their keys. An order for every deletion would reach them, but each deleted message would then cost all of its phone's references.

@@ -69,6 +69,31 @@ def test_references_of_deleted_batches_leave_a_member_that_was_down(tmp_path, re
         assert list_copies(replicas, kept_id)
 
 
+def test_shard_that_was_cut_off_leaves_no_reference_that_awaited_its_upload(tmp_path, replicas):
+    """Its phones may have deleted the batches through another shard."""
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=1, store=replicas) as cluster:
+        cluster.wait_for_leader()
+        cluster.shards[0].set_breakpoint(StepStage.ADMITTED)
+        cluster.start_phone(0, max_epochs=1)
+        cluster.wait_until(cluster.shards[0].is_held)
+        for proxy in cluster.get_store_proxies("shard-0"):
+            proxy.start_partition()
+        cluster.shards[0].release()
+        cluster.wait_for_phones()
+        for proxy in cluster.get_route_proxies("shard-0"):
+            proxy.start_partition()
+        cluster.wait_until(lambda: not cluster.ledger.read_status().shards)
+        # The uploads that had started time out.
+        cluster.wait_for_duration(2 * cluster.settings.store.timeout_seconds)
+        for proxy in (*cluster.get_store_proxies("shard-0"), *cluster.get_route_proxies("shard-0")):
+            proxy.heal_partition()
+
+        run_epoch(cluster, [1])
+        phone_id, later_id = (cluster.read_events(index, JoinEvent)[0].phone_id for index in (0, 1))
+        cluster.wait_until(lambda: list_copies(replicas, later_id))
+        cluster.wait_until(lambda: not list_copies(replicas, phone_id))
+
+
 def test_withdrawal_removes_the_copies_of_a_member_and_a_shard_that_were_cut_off(tmp_path, replicas):
     with FaultCluster(tmp_path, shard_count=2, aggregator_count=1, store=replicas) as cluster:
         cluster.wait_for_leader()

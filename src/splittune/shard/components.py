@@ -47,18 +47,21 @@ class ShardComponents:
         self._log_id, self._budget_bytes = access.log_id, settings.reference_budget_bytes
         stores = open_reference_stores(access.store, options.directory, self._budget_bytes, access.log_id)
         self._reference_directories = [store for store in stores if isinstance(store, DirectoryCache)]
-        self.references = ReferenceBuffer(stores, access.log_id, settings.reference_memory_bytes)
+        self.references = ReferenceBuffer(
+            stores, access.log_id, settings.reference_memory_bytes, lambda: self._tracker.has_recent_view
+        )
         aggregators = AggregatorClient(
             self._leader.transport,
             self._leader.timeout_seconds,
             rounds_weights=self._loader.own_run.model.shard.uses_bfloat16_adapters,
         )
-        self._tracker = DeploymentTracker(
+        self._tracker: DeploymentTracker = DeploymentTracker(
             shard_id,
             StoreClient(self._leader, batcher=create_call_batcher(aggregators)),
             aggregators,
             self.references.apply_revocations,
             keyring.apply_rotations,
+            self.references.cancel_uploads,
         )
         self._lease = LeaseHolder(shard_id, options.url, self.drain, self.runs)
         worker_count = options.worker_count

@@ -56,7 +56,9 @@ class DeploymentTracker:
         aggregators: AggregatorClient,
         delete_references: Callable[[list[bytes]], None] = lambda phone_ids: None,
         apply_rotations: Callable[[tuple[Rotation, ...]], None] = lambda rotations: None,
+        on_outage_end: Callable[[], None] = lambda: None,
     ) -> None:
+        self._on_outage_end = on_outage_end
         self.shard_id = shard_id
         self.store = store
         self._renewal_store = StoreClient(store.leader)
@@ -218,6 +220,8 @@ class DeploymentTracker:
                 Ledger.restore_withdrawals, sorted(self._unlisted_phone_ids)
             )
             self._unlisted_phone_ids = set()
+        if not self.has_recent_view:
+            self._on_outage_end()
         self.view, self._view_time = view, start_time
         return renewal
 

@@ -54,7 +54,14 @@ class _Changes:
 class ReferenceBuffer:
     """Call it on the event loop. One task for each phone sends its changes in order, in the background."""
 
-    def __init__(self, stores: Sequence[CacheStore], log_id: bytes, memory_bytes: int) -> None:
+    def __init__(
+        self,
+        stores: Sequence[CacheStore],
+        log_id: bytes,
+        memory_bytes: int,
+        may_upload: Callable[[], bool] = lambda: True,
+    ) -> None:
+        self._may_upload = may_upload
         self._clients = list(map(CacheClient, stores))
         self._log_id = log_id
         self._max_memory_bytes = memory_bytes
@@ -148,6 +155,12 @@ class ReferenceBuffer:
         for phone_id in phone_ids:
             if phone_id in self._names_by_phone or phone_id in self._senders:
                 self.delete_phone(phone_id)
+
+    def cancel_uploads(self) -> None:
+        """Their phones may have deleted the batches through another shard. One may have arrived late."""
+        for changes in self._changes.values():
+            changes.deleted_names.update(changes.upload_deadlines)
+            changes.upload_deadlines.clear()
 
     async def flush_phone(self, phone_id: bytes) -> None:
         """Wait for the phone's changes, at most as long as for one call."""
@@ -253,7 +266,7 @@ class ReferenceBuffer:
             async with client.free_uploads:
                 if changes.upload_deadlines.get(name) != deadline:
                     return False
-                if name not in self._entries or time.monotonic() > deadline:
+                if name not in self._entries or time.monotonic() > deadline or not self._may_upload():
                     break
                 is_stored = await self._upload_entry(client, name)
             if changes.upload_deadlines.get(name) != deadline:
