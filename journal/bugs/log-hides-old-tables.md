@@ -15,7 +15,7 @@ updates, revocations and rotations.
 **Rejected.** A new log in place of the old one: the first upgrade's watermarks would halt it, and old snapshots would hide it. Refusing in all cases: the only remedy
 is to delete a log and its watermarks by hand.
 
-**Wrong at first.** I took the comparison as sufficient to resume an interrupted replacement. It misses one that ends after the last step but before the last report, so the
+**Wrong at first.** The first version relied on the comparison to resume an interrupted replacement. It misses one that ends after the last step but before the last report, so the
 log has a flag for that time.
 
 **Cost.** One more connection to the old database in each command, or one listing of the members.
