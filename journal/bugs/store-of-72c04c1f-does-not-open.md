@@ -15,9 +15,15 @@ The log's own format is now 2, since that commit's `backup` took packed entries 
 | Option | Why not, or why |
 | --- | --- |
 | Import into a new log, as from SQL | Watermarks name positions of the old log, so each would halt the run, and ignoring them would let an old copy pass. Each backup would need its own import. |
-| Convert the snapshots too | The entries before a snapshot would be a third kind, neither packed nor in memory, which the collector, the scrubber and every copy would have to know. |
+| Always start from its snapshots | The entries before a snapshot would be a third kind, neither packed nor in memory, which the collector, the scrubber and every copy would have to know. |
 | **Ignore the snapshots, and replay the log** | Chosen. 72c04c1f deleted no entry. The first leader packs them all, and then writes a snapshot. |
 
-The cost is that each process reads the whole log into memory until then. A log that had already lost an entry before its newest snapshot does not open until `restore` puts that back.
+The cost is that each process reads the whole log into memory until then.
 
-Tests: `tests/upgrade/test_format_5.py`, on stores, a backup and a watermark that 72c04c1f wrote.
+A model as tester broke the first version twice:
+
+- A log that had lost an entry before its snapshot trained under 72c04c1f, but no longer opened, and `recover` kept 3 of 120 steps. Such a log now falls back to the converted snapshot.
+  The entries before that stay unpacked. The collector leaves them, backups omit them, and `verify` fails at the gap as it did before.
+- A leader appended `DeploymentCreated` to a log that `set-store` had closed, which then had a record that its successor lacked. It now waits until the log is opened again.
+
+Tests: `test_format_5.py` and `test_damaged_format_5.py` in `tests/upgrade/`, on stores, a backup and a watermark that 72c04c1f wrote.

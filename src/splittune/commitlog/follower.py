@@ -85,6 +85,7 @@ class LogFollower(ChainReader):
         self._is_state_dirty = False
         self._has_loaded = False
         self._has_claimed = False
+        self._may_precede_packs = False
         self._tail: EncodedEntry | None = None
         self._highest_packed_epoch = ""
         """Of the listed partial packs. A claim must exceed it, even if `log/` has no object of it."""
@@ -100,7 +101,7 @@ class LogFollower(ChainReader):
         Return whether they include all that was committed before the call. They may not while the
         reachable stores disagree about the last entry. A later entry or the stores' repair decides it.
         """
-        tail_index = await self._follow_log()
+        tail_index = await self._load_log()
         for delay_seconds in UNDECIDED_RETRY_DELAYS_SECONDS:
             if self.chain.next_index > tail_index:
                 break
@@ -132,7 +133,7 @@ class LogFollower(ChainReader):
         `recovery_floor`, which the store need not list, the new epoch is above that and is a recovery.
         With `failed_epoch`, it raises `NotLeaderError` instead of fencing a later claim that it sees.
         """
-        await self._follow_log()
+        await self._load_log()
         if failed_epoch is not None and self.tip.epoch > failed_epoch:
             raise NotLeaderError(f"the epoch {self.tip.epoch} has already replaced {failed_epoch}")
         # A scrubber writes lost entries again, but not their blobs. The search precedes the claim, since an
@@ -176,6 +177,17 @@ class LogFollower(ChainReader):
             logger.error("%s", self.stores.create_loss_error(name))
         self._has_claimed = True
         return LogLeader(self.stores, self.chain, first, collection_interval_seconds)
+
+    async def _load_log(self) -> int:
+        """Do `_follow_log`. A snapshot that precedes packs is used only if an entry before it is lost."""
+        try:
+            return await self._follow_log()
+        except ObjectLostError:
+            if self._has_loaded or self._may_precede_packs or not await self.is_behind_snapshot():
+                raise
+        self._may_precede_packs = self._is_state_dirty = True
+        self.chain = Chain()
+        return await self._follow_log()
 
     async def _follow_log(self, *, awaits_all: bool = False) -> int:
         """Apply what one listing proves to be committed, and return the index of the tail."""
@@ -235,9 +247,16 @@ class LogFollower(ChainReader):
 
         async def restore_snapshot(manifest: snapshots.Manifest) -> Chain:
             await restore_parts(manifest.part_names)
-            return manifest.chain
+            if not (chain := manifest.chain).unpacked_entries:
+                with contextlib.suppress(ObjectLostError):
+                    name = chain.get_entry_name(chain.next_index - 1)
+                    chain.unpacked_entries.append(await self.stores.read_object(name))
+            return chain
 
-        self.chain = await snapshots.use_newest_snapshot(self.stores, restore_snapshot) or Chain()
+        chain = await snapshots.use_newest_snapshot(
+            self.stores, restore_snapshot, may_precede_packs=self._may_precede_packs
+        )
+        self.chain = chain or Chain()
         if self._is_state_dirty:
             await restore_parts([])
 

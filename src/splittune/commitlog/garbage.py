@@ -25,6 +25,7 @@ from splittune.commitlog.format import (
     parse_blob_index,
     parse_index,
     parse_last_entry_name,
+    parse_pack_indices,
     parse_position,
 )
 from splittune.commitlog.store_set import Member, StoreSet
@@ -125,7 +126,12 @@ class GarbageCollector:
         end_name = self._chain.get_entry_name(packed_count - 1)
         inventory = await _list_inventory(self._stores, LOG_PREFIX)
         names = {name for name in _merge_names(inventory) if name < end_name and name.endswith(ENTRY_SUFFIX)}
-        return await self._delete_garbage(inventory, names)
+        # No pack has the entries before a snapshot that precedes packs, if the log was loaded from that.
+        ranges = (parse_pack_indices(name) for name in self._chain.live_blobs if name.startswith(PACK_PREFIX))
+        first_index = min((indices.start for indices in ranges), default=math.inf)
+        return await self._delete_garbage(
+            inventory, {name for name in names if parse_index(name) >= first_index}
+        )
 
     async def _collect_partial_packs(self, immediately: bool) -> bool:
         """A reader has one interval to read the one that it has listed.

@@ -57,7 +57,10 @@ def read_parts(stores: StoreSet, part_names: list[str]) -> AsyncGenerator[bytes,
 
 
 async def use_newest_snapshot(
-    stores: StoreSet, use_snapshot: Callable[[Manifest], Awaitable[Result]]
+    stores: StoreSet,
+    use_snapshot: Callable[[Manifest], Awaitable[Result]],
+    *,
+    may_precede_packs: bool = False,
 ) -> Result | None:
     """Call `use_snapshot`, newest first, until it succeeds. Return None if every snapshot is lost."""
     failed_names: set[str] = set()
@@ -66,7 +69,7 @@ async def use_newest_snapshot(
     while name := await find_newest_manifest(stores, failed_names):
         try:
             manifest = decode_object(name, await stores.read_object(name), Manifest)
-            if manifest.chain.unpacked_entries:
+            if manifest.chain.unpacked_entries or may_precede_packs:
                 return await use_snapshot(manifest)
             # It precedes packs, so all its entries still have their own objects, and are yet to be packed.
             failed_names.add(name)

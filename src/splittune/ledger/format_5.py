@@ -1,17 +1,20 @@
-"""Converts the records of ledger format 5, in which a log had one run, as they are read.
+"""Converts the records and snapshots of ledger format 5, in which a log had one run, as they are read.
 
 Watermarks and backups name positions of such a log, so it is continued instead of rewritten.
 """
 
+import hashlib
 from collections.abc import Iterator
+from typing import Any
 
 import msgspec
 
 from splittune.ledger import events
-from splittune.ledger.deployment_state import DeploymentState
-from splittune.ledger.encoding import decode_value
+from splittune.ledger.deployment_state import DeploymentState, DeploymentSummary
+from splittune.ledger.encoding import decode_value, encode_value
 from splittune.ledger.events import AnyEvent, Event, Row, RunHeader
 from splittune.ledger.records import RunState
+from splittune.ledger.run_state import RunSummary
 
 
 class _Lifecycle(Row, frozen=True):
@@ -87,6 +90,29 @@ def convert_record(record: bytes, deployment: DeploymentState) -> Iterator[AnyEv
     except msgspec.ValidationError:
         return None
     return (converted for event in decoded for converted in _convert_event(event, deployment))
+
+
+def convert_summaries(deployment: msgspec.Raw, run: msgspec.Raw) -> tuple[DeploymentSummary, RunSummary]:
+    """Convert the first part of a snapshot."""
+    fields: dict[str, Any] = decode_value(run, dict[str, msgspec.Raw])
+    *lifecycle, moved_to = msgspec.structs.astuple(decode_value(fields["lifecycle"], _Lifecycle))
+    digest = hashlib.sha256(decode_value(fields["header"], RunHeader).manifest).digest()
+    fields |= {"lifecycle": lifecycle, "manifest_digest": digest, "first_log_index": 0}
+    run_summary = decode_value(encode_value(fields), RunSummary)
+    summary = decode_value(deployment, DeploymentSummary)
+    url = decode_value(decode_value(deployment, dict[str, msgspec.Raw])["next_run_url"], str)
+    summary.status = events.DeploymentStatus(moved_to=moved_to, next_run_url=url)
+    summary.format_5_run_id = run_summary.run_id
+    return summary, run_summary
+
+
+def convert_members(deployment: DeploymentState) -> None:
+    """Convert the rows that a snapshot has put into `deployment.members`."""
+    for phone_id, encoded in deployment.members.rows.items():
+        token_id, _, is_revoked, is_withdrawn = msgspec.structs.astuple(decode_value(encoded, _Member))
+        deployment.members[phone_id] = events.Member(token_id, is_revoked, is_withdrawn)
+        if token_id is not None and token_id not in deployment.token_owners:
+            deployment.token_owners[token_id] = phone_id
 
 
 def _convert_event(event: _Event, deployment: DeploymentState) -> Iterator[AnyEvent]:

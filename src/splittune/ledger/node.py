@@ -120,7 +120,9 @@ class LedgerNode:
             if self._writer is None:
                 leader = await self.follower.claim(address, failed_epoch=failed_epoch)
                 self._writer = StateWriter(self.state, leader)
-                if self.state.deployment.summary.format_5_run_id:
+                summary = self.state.deployment.summary
+                # A closed log must have no record that the next store lacks.
+                if summary.format_5_run_id and not summary.status.moved_to:
                     self._writer.apply(LedgerState.end_format_5)
                     leader.request_snapshot()
                 self._leader_task = suppress_exception_log(asyncio.create_task(self._lead(self._writer)))

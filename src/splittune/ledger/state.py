@@ -121,12 +121,25 @@ class LedgerState:
         if (summaries := await anext(parts, None)) is None:
             return
         format_version, deployment, runs = decode_value(summaries, tuple[int, msgspec.Raw, msgspec.Raw])
+        if format_version == 5:
+            await self._restore_format_5(*format_5.convert_summaries(deployment, runs), parts)
+            return
         _require_format(format_version)
         self._reset(decode_value(deployment, DeploymentSummary), decode_value(runs, list[RunSummary]))
         tables = self._collect_tables()
         async for part in parts:
             key, rows = decode_value(part, tuple[tuple[bytes, str], dict[bytes, bytes]])
             tables[key].rows.update(rows)
+
+    async def _restore_format_5(
+        self, deployment: DeploymentSummary, run: RunSummary, parts: AsyncIterator[bytes]
+    ) -> None:
+        self._reset(deployment, [run])
+        tables = {name: table for (_, name), table in self._collect_tables().items()}
+        async for part in parts:
+            name, rows = decode_value(part, tuple[str, dict[bytes, bytes]])
+            tables[name].rows.update(rows)
+        format_5.convert_members(self.deployment)
 
     def _is_acknowledged(self, event: AnyEvent, run_id: bytes) -> bool:
         """Servers, phones or the operator can repeat all other events after a loss."""

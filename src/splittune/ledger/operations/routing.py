@@ -23,7 +23,6 @@ _CLOSED_STORE_FUNCTIONS = (
     apply_in_order,
     deployment.set_moved_to,
     deployment.read_moved_to,
-    LedgerState.end_format_5,
 )
 
 
