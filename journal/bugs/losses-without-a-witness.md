@@ -22,7 +22,9 @@ A model as tester then showed that the usual case still put back such a round. `
 | Undo the round | The collector deletes its sums meanwhile |
 | **Keep the blobs too** | Chosen. Once acknowledgements pause for 0.5 s, the leader reads the live blobs that were added after the last one, up to 256 MiB, and writes any of them again that is lost. |
 
-It fails if the store is replaced within about a second of that round, or if the leader dies after it has written into the replacement. Stopping all aggregators, emptying the store and restoring again then works.
+That test then failed once in a model's review. The scrubber had rewritten the tail's parent, from which a claimant infers a rollback, so the gap stayed. The former leader no longer infers what it knows.
+
+The retention fails if the store is replaced within about a second of that round, or if the leader dies after it has written into the replacement. Stopping all aggregators, emptying the store and restoring again then works.
 Test: `test_round_after_a_complete_backup_survives_its_restore_under_the_leader`.
 
 ## Why the rest has no fix

@@ -7,6 +7,7 @@ import dataclasses
 import pytest
 
 from splittune.commitlog.follower import LogFollower
+from splittune.commitlog.restart import fill_gap
 from splittune.config.store_url import get_store_directory
 from splittune.errors import RefusalCode, RefusalError, StoreUnavailableError
 from splittune.ledger.client import Ledger
@@ -341,10 +342,24 @@ def test_deletion_of_a_run_with_a_lost_blob_never_blocks_another_run(access):
     assert view.run_state is RunState.OPEN
 
 
-def test_only_aggregator_fills_the_gap_that_it_leaves_in_a_backup(access, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_parent_rewritten", [False, True])
+def test_only_aggregator_fills_the_gap_that_it_leaves_in_a_backup(
+    access, tmp_path, monkeypatch, is_parent_rewritten
+):
     """Its scrubber would also do so, if it came before the leader's next commit."""
     monkeypatch.setattr("splittune.commitlog.scrubber.Scrubber.run", lambda _: asyncio.Event().wait())
     directory = get_store_directory(access.store.url)
+
+    async def rewrite_parent_and_fill_gap(stores, chain):
+        for index in (-2, -1):
+            await stores.write_object(
+                chain.get_entry_name(chain.next_index + index), chain.unpacked_entries[index]
+            )
+        await fill_gap(stores, chain)
+
+    if is_parent_rewritten:
+        # The scrubber begins with the newest entries, and ends with the leadership.
+        monkeypatch.setattr("splittune.aggregator.server.fill_gap", rewrite_parent_and_fill_gap)
 
     async def scenario(servers):
         await servers.aggregators.commit_submission(build_steps_submission([0]))
@@ -355,7 +370,7 @@ def test_only_aggregator_fills_the_gap_that_it_leaves_in_a_backup(access, tmp_pa
         directory.rename(tmp_path / "lost")
         (tmp_path / "backup").rename(directory)
         (server,) = servers.tasks
-        await wait_for_condition(lambda: server.collect_metrics()["elections_won_total"] == 2)
+        await wait_for_condition(lambda: server.collect_metrics()["elections_won_total"] >= 2)
         assert await servers.aggregators.commit_submission(build_steps_submission([1])) == [build_receipt()]
 
     run_with_servers(access, scenario, optimizers={})

@@ -10,7 +10,7 @@ import pytest
 from splittune.aggregator.fleet import Fleet
 from splittune.aggregator.process import bind_committers
 from splittune.aggregator.service import Aggregator
-from splittune.errors import ConfigurationError, StoreUnavailableError
+from splittune.errors import ConfigurationError, ModelError, StoreUnavailableError
 from splittune.ledger.client import Ledger
 from splittune.ledger.records import RunState
 from splittune.protocol.aggregation import RunReport, ShardReport
@@ -48,6 +48,28 @@ def test_leader_whose_round_does_not_commit_becomes_a_follower(access, monkeypat
             is_released.set()
 
     run_with_servers(access, scenario, 2)
+
+
+def test_leader_that_cannot_load_a_run_gives_way_to_a_follower_that_has(access):
+    def refuse_run(header):
+        raise ModelError("the checkpoint is missing")
+
+    async def scenario(servers):
+        await servers.start_aggregators(load_run=refuse_run)
+        follower = servers.launch_aggregator()
+        await wait_for_condition(lambda: follower.leadership)
+
+    run_with_servers(access, scenario, 0)
+
+
+@pytest.mark.parametrize("process_id", [b"drained", b"restarted"])
+def test_drain_outlasts_the_lease_of_its_process(process_id):
+    fleet = Fleet(lease_seconds=1, now=0)
+    fleet.add_shard(LEASE, 1, b"drained")
+    fleet.drain_shard(LEASE.shard_id)
+    assert fleet.expire_leases(1) == [LEASE.shard_id]
+    fleet.add_shard(LEASE, 2, process_id)
+    assert fleet.list_shards()[0].is_draining == (process_id == b"drained")
 
 
 def test_search_for_a_leader_outlasts_a_store_that_has_lost_its_durability(access, monkeypatch):

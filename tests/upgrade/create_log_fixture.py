@@ -1,4 +1,4 @@
-"""Write the fixture of test_format_5.py. Run it with commit 72c04c1f, from the root of its source:
+"""Write the fixture of test_format_5.py. Run it with release 0.5.0, from the root of its source:
 
 PYTHONPATH=$PWD python PATH/TO/create_log_fixture.py OUTPUT.tar.xz
 """

@@ -80,6 +80,8 @@ class Fleet:
         self._unreported_ids: set[str] = set()
         self._former_processes: dict[tuple[str, bytes], bool] = {}
         """By shard and process ID, whether it has released its lease. Otherwise another process took it."""
+        self._drained_processes = deque[tuple[str, bytes]](maxlen=MAX_FORMER_PROCESS_COUNT)
+        """The shard and process IDs of draining leases that have expired."""
         self._membership_number = secrets.randbits(62)
         """It starts at random, so that a number from another leader matches none."""
         self._changed_ids = deque[str](maxlen=MAX_CHANGE_COUNT)
@@ -162,6 +164,8 @@ class Fleet:
     ) -> None:
         """Replace any earlier lease of the shard. `is_inherited` marks one that another leader granted."""
         self.retire_process(lease.shard_id, has_released=False)
+        if (lease.shard_id, process_id) in self._drained_processes:
+            lease = dataclasses.replace(lease, is_draining=True)
         self._members[lease.shard_id] = _Member(
             lease=lease, lease_number=lease_number, process_id=process_id, renewal_time=self._time
         )
@@ -211,6 +215,8 @@ class Fleet:
         }
         expired_ids = [key for key, member in self._members.items() if member.renewal_time <= min_time]
         for shard_id in expired_ids:
+            if (member := self._members[shard_id]).lease.is_draining:
+                self._drained_processes.append((shard_id, member.process_id))
             self.remove_shard(shard_id)
         return expired_ids
 

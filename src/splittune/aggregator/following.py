@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 import time
+from collections.abc import Callable
 from typing import NoReturn
 
 from splittune.aggregator.election import FailureDetector
@@ -21,7 +22,13 @@ RENEWAL_SECONDS = 0.25
 
 
 class Following:
-    def __init__(self, leader: LeaderClient, random_source: random.Random) -> None:
+    def __init__(
+        self,
+        leader: LeaderClient,
+        random_source: random.Random,
+        list_loaded_runs: Callable[[], frozenset[bytes]],
+    ) -> None:
+        self._list_loaded_runs = list_loaded_runs
         self.contact_time = -math.inf
         """When a leader last answered."""
         self.refused_probe_time = -math.inf
@@ -76,7 +83,8 @@ class Following:
             await verify_leader(transport, node.stores, contact)
             self.verified_contact = contact
             self._leader.adopt_leader(contact)
-        renewal = await transport.call_method(contact, aggregation.RENEW_AGGREGATOR, own_contact)
+        report = aggregation.AggregatorReport(own_contact, self._list_loaded_runs())
+        renewal = await transport.call_method(contact, aggregation.RENEW_AGGREGATOR, report)
         self.contact_time, self.aggregator_count = time.monotonic(), renewal.aggregator_count
         # The reply's latency makes the estimate later, which delays a claim but cannot cause one.
         shard_contact_time = self.contact_time - renewal.shard_silence_seconds

@@ -40,6 +40,10 @@ LEASE_KEY_PREFIX = "lease/"
 logger = logging.getLogger(__name__)
 
 
+class ResignationError(NotLeaderError):
+    """The leader leaves the log to a follower."""
+
+
 class Leadership:
     """Create it right after the claim. The methods with a `state` run inside `LedgerNode.call`."""
 
@@ -54,6 +58,7 @@ class Leadership:
     ) -> None:
         """`has_rival` is set if another aggregator has deposed this one, and may be unable to reach it."""
         self._has_rival = has_rival
+        self._has_better_follower = False
         self.contact_time = time.monotonic()
         """When the store last confirmed this leader."""
         self.fleet = Fleet(lease_seconds, time.monotonic())
@@ -215,7 +220,9 @@ class Leadership:
                 logger.warning(
                     "the aggregator resigns, because a round has stalled for %.0f s", timeout_seconds
                 )
-                raise NotLeaderError("its rounds have stalled")
+                raise ResignationError("its rounds have stalled")
+            if self._has_better_follower:
+                raise ResignationError("a follower has loaded a run that it cannot load")
             await asyncio.sleep(TICK_SECONDS)
         # `run_leader` has the reason.
         await asyncio.Future()
@@ -302,8 +309,15 @@ class Leadership:
         self.fleet.drain_shard(shard_id)
         self._save_lease(state, shard_id)
 
-    def _renew_aggregator(self, state: LedgerState, contact: AggregatorContact) -> AggregatorRenewal:
-        self.fleet.renew_aggregator(contact, time.monotonic())
+    def _renew_aggregator(
+        self, state: LedgerState, report: aggregation.AggregatorReport
+    ) -> AggregatorRenewal:
+        self.fleet.renew_aggregator(report.contact, time.monotonic())
+        # A follower that lacks another run would only hand the log back.
+        served = [run.served for run in self._runs if not _has_ended(state, run.served.run_id)]
+        self._has_better_follower |= report.loaded_run_ids >= {item.run_id for item in served} and any(
+            item.has_failed and not item.create_committers.done() for item in served
+        )
         return AggregatorRenewal(len(self.fleet.list_aggregators()), self.fleet.get_shard_silence_seconds())
 
     def _save_lease(self, state: LedgerState, shard_id: str) -> None:
@@ -314,6 +328,10 @@ class Leadership:
         else:
             state.lease_numbers[shard_id] = found.number
         deployment.write_metadata(state, LEASE_KEY_PREFIX + shard_id, found and msgspec.msgpack.encode(found))
+
+
+def _has_ended(state: LedgerState, run_id: bytes) -> bool:
+    return run_id not in state.runs or state.runs[run_id].has_ended
 
 
 def _is_client_request(path: str) -> bool:

@@ -12,7 +12,7 @@ from typing import Any, NoReturn
 
 from splittune.aggregator.api import AggregatorApi
 from splittune.aggregator.following import Following
-from splittune.aggregator.leadership import Leadership
+from splittune.aggregator.leadership import Leadership, ResignationError
 from splittune.aggregator.resumption import Resumption
 from splittune.aggregator.retained_blobs import RetainedBlobs
 from splittune.aggregator.served_run import LoadRun, ServedRun
@@ -45,6 +45,8 @@ from splittune.rpc.watermark import LedgerPosition, Watermark
 from splittune.run.reference_sweep import ReferenceSweep
 
 RETRY_SECONDS = 0.25
+RESIGNATION_SECONDS = 3.0
+"""A former leader would otherwise claim the log again before any follower notices its silence."""
 BUSY_WRITER_SECONDS = 2.0
 MAX_CONTACT_AGE_SECONDS = 2.5
 PROBE_HOLD_SECONDS = 1.0
@@ -102,7 +104,7 @@ class AggregatorServer:
         self._run_tasks: dict[ServedRun, asyncio.Task[None]] = {}
         send_batch = functools.partial(self._leader.call_method, aggregation.CALL_OPERATIONS)
         self._relay = CallBatcher(send_batch, RELAY_SENDER_COUNT, RELAY_INTERVAL_SECONDS)
-        self._following = Following(self._leader, random.Random())
+        self._following = Following(self._leader, random.Random(), self._list_loaded_runs)
         self._retained_blobs = RetainedBlobs()
         self._resumption = Resumption(self._stores, watermark)
         self._loss: Exception | None = None
@@ -182,6 +184,8 @@ class AggregatorServer:
                 await self._lead(contact, bool(self._election_count) and tip.address not in ("", address))
             except NotLeaderError as error:
                 logger.info("the aggregator follows: %s", error)
+                if isinstance(error, ResignationError):
+                    await asyncio.sleep(RESIGNATION_SECONDS)
                 continue
             except (LedgerRollbackError, StoreUnavailableError) as error:
                 is_loss = isinstance(error, LedgerRollbackError | ObjectLostError)
@@ -256,6 +260,9 @@ class AggregatorServer:
                 serving = run.serve(header, self._load_run, self._leader.transport, self._get_other_leader)
                 self._runs[run_id], self._run_tasks[run] = run, asyncio.create_task(serving)
         return self._runs
+
+    def _list_loaded_runs(self) -> frozenset[bytes]:
+        return frozenset(run_id for run_id, run in self._runs.items() if run.create_committers.done())
 
     def _drop_runs(self, run_ids: set[bytes]) -> None:
         for run_id in run_ids:

@@ -126,12 +126,15 @@ class LogFollower(ChainReader):
         collection_interval_seconds: float | None = COLLECTION_INTERVAL_SECONDS,
         recovery_floor: str = "",
         failed_epoch: str | None = None,
+        *,
+        is_rolled_back: bool = False,
     ) -> LogLeader:
         """Fence all earlier leaders, apply their entries, and hand the state machine to a new leader.
 
         It is safe at any time. After a `StoreUnavailableError`, the follower remains usable. With
         `recovery_floor`, which the store need not list, the new epoch is above that and is a recovery.
         With `failed_epoch`, it raises `NotLeaderError` instead of fencing a later claim that it sees.
+        With `is_rolled_back`, it looks for lost entries and blobs even if the tail's parent is stored.
         """
         await self._load_log()
         if failed_epoch is not None and self.tip.epoch > failed_epoch:
@@ -150,7 +153,7 @@ class LogFollower(ChainReader):
             asyncio.create_task(
                 check_unapplied_entries(self.stores, self.chain, tail, epoch_starts)
                 if recovery_floor
-                else check_after_rollback(self.stores, self.chain, tail, epoch)
+                else check_after_rollback(self.stores, self.chain, tail, epoch, is_rolled_back)
             )
         )
         try:

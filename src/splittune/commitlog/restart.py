@@ -86,7 +86,7 @@ async def fill_gap(stores: StoreSet, chain: Chain) -> None:
     """
     follower = LogFollower(stores)
     follower.chain = chain.copy()
-    await (await follower.claim("", None)).close()
+    await (await follower.claim("", None, is_rolled_back=True)).close()
 
 
 async def resume_history(

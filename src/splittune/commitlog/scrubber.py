@@ -152,14 +152,15 @@ class Scrubber:
 
 
 async def check_after_rollback(
-    stores: StoreSet, chain: Chain, tail: EncodedEntry, epoch: str
+    stores: StoreSet, chain: Chain, tail: EncodedEntry, epoch: str, is_rolled_back: bool
 ) -> dict[str, bool]:
     """Return a claimant's `loss_changes`, and write its lost entries again, if the tail's parent is lost.
 
     The previous leader has then stopped at a rollback, which the claimant's memory would hide for a while.
     """
     parent = tail.entry.parent
-    if not parent or not await _is_lost(stores, format_entry_name(parent.epoch, parent.index)):
+    parent_name = parent and format_entry_name(parent.epoch, parent.index)
+    if not (is_rolled_back or (parent_name and await _is_lost(stores, parent_name))):
         return {}
     for index, content in enumerate(chain.unpacked_entries, chain.packed_count):
         if await _is_lost(stores, name := chain.get_entry_name(index)):

@@ -136,6 +136,12 @@ class Renewal(msgspec.Struct, frozen=True):
     """A run that is missing keeps its shares."""
 
 
+class AggregatorReport(msgspec.Struct, frozen=True):
+    contact: AggregatorContact
+    loaded_run_ids: frozenset[bytes]
+    """Those whose rounds it could compute."""
+
+
 class AggregatorRenewal(msgspec.Struct, frozen=True):
     aggregator_count: int
     shard_silence_seconds: float
@@ -157,8 +163,8 @@ RENEW_SHARD = Method[ShardReport | None, Renewal]("/v3/renew-shard", ShardReport
 RELEASE_SHARD = Method[ShardReport, None]("/v3/release-shard", ShardReport, None)
 DRAIN_SHARD = Method[tuple[CommandOrder, str], bytes]("/v3/drain-shard", tuple[CommandOrder, str], bytes)
 """Takes a shard's ID, and replies as `run_in_order` does."""
-RENEW_AGGREGATOR = Method[AggregatorContact, AggregatorRenewal](
-    "/v3/renew-aggregator", AggregatorContact, AggregatorRenewal
+RENEW_AGGREGATOR = Method[AggregatorReport, AggregatorRenewal](
+    "/v3/renew-aggregator", AggregatorReport, AggregatorRenewal
 )
 CALL_OPERATIONS = Method[list[EncodedCall], list[bytes | None]](
     "/v3/call-operations", list[EncodedCall], list[bytes | None]
