@@ -23,9 +23,11 @@ LATER_EPOCH_STEP_INDEX = 5
 MAX_BACKLOG_TOKEN_COUNT = 2048
 
 
-def assert_one_attempt_each(events):
-    """`join` lists the step whose reply was lost, so it has no second attempt."""
-    assert [event.step_index for event in events] == list(range(len(events)))
+def assert_one_replay(cluster, events):
+    """Only the step whose reply was lost has a second attempt, which gives it its phone update."""
+    expected_indexes = sorted([*range(len(list(cluster.ledger.iterate_updates()))), LATER_EPOCH_STEP_INDEX])
+    assert [event.step_index for event in events] == expected_indexes
+    assert not cluster.list_steps_without_phone_update()
 
 
 def test_shard_killed_at_every_stage(tmp_path):
@@ -47,7 +49,7 @@ def test_only_shard_killed_after_commit_keeps_its_references(tmp_path):
         cluster.start_shard(0)
         cluster.finish_and_check()
         grants = cluster.read_events(0, GrantEvent)
-        assert_one_attempt_each(grants)
+        assert_one_replay(cluster, grants)
         assert all(grant.shard_reference_version for grant in grants[LATER_EPOCH_STEP_INDEX:])
 
 
@@ -122,7 +124,7 @@ def test_phone_killed_at_every_stage(tmp_path):
         cluster.finish_and_check()
 
 
-def test_phone_killed_between_the_two_updates_of_a_step_loses_only_that_gradient(tmp_path):
+def test_phone_killed_between_the_two_updates_of_a_step_replays_only_that_step(tmp_path):
     with FaultCluster(tmp_path, ONE_STEP_AT_A_TIME, shard_count=1) as cluster:
         phone = cluster.start_phone(0, breakpoint_at=(StepStage.COMMITTED, LATER_EPOCH_STEP_INDEX))
         cluster.wait_until(phone.is_held)
@@ -132,12 +134,8 @@ def test_phone_killed_between_the_two_updates_of_a_step_loses_only_that_gradient
         cluster.finish_and_check()
 
         saved_indexes = [step.step_index for step in cluster.ledger.iterate_updates()]
-        commit_indexes = [commit.step_index for commit in cluster.read_events(0, CommitEvent)]
-        assert commit_indexes == saved_indexes
-        assert list(dict.fromkeys(commit_indexes)) == list(range(len(saved_indexes)))
-        assert [step.step_index for step in cluster.list_steps_without_phone_update()] == [
-            LATER_EPOCH_STEP_INDEX
-        ]
+        assert saved_indexes == list(range(len(saved_indexes)))
+        assert_one_replay(cluster, cluster.read_events(0, CommitEvent))
 
 
 @pytest.mark.parametrize("stage", [StepStage.BEFORE_PHONE_UPDATE, StepStage.PHONE_UPDATE_COMMITTED])
@@ -169,9 +167,9 @@ def test_lost_acknowledgement_is_recovered_and_the_reference_prefix_matches(tmp_
         cluster.finish_and_check()
         assert {"forward", "backward"} & {failure.request for failure in cluster.read_events(0, FailureEvent)}
         commits = cluster.read_events(0, CommitEvent)
-        assert_one_attempt_each(commits)
+        assert_one_replay(cluster, commits)
         lost = commits[LATER_EPOCH_STEP_INDEX]
-        next_visit = next(item for item in commits[lost.step_index + 1 :] if item.batch_id == lost.batch_id)
+        next_visit = next(item for item in commits[lost.step_index + 2 :] if item.batch_id == lost.batch_id)
         assert next_visit.reference_digest == lost.reference_digest
         assert next_visit.reference_version > 0
 

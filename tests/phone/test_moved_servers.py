@@ -5,6 +5,7 @@ import functools
 import http.server
 import json
 import shutil
+import string
 import threading
 
 import pytest
@@ -26,6 +27,9 @@ from tests.phone.test_keyboard_app import (
     get_texts,
     start_own_harness,
 )
+
+FLIPPABLE_CHARACTERS = string.ascii_lowercase[1:-1] + string.ascii_uppercase[1:-1] + string.digits
+"""With the lowest bit flipped, each stays a letter or a digit."""
 
 
 @pytest.fixture(scope="module")
@@ -95,7 +99,7 @@ def test_current_enrolment_file_with_a_flipped_bit_is_replaced(phone, name):
     content = path.read_text()
     value = json.loads(content)[name]
     index = next(
-        index for index in range(len(value) // 2, len(value)) if value[index] in "bcdefghijklmnopqrstuvwxy"
+        index for index in range(len(value) // 2, len(value)) if value[index] in FLIPPABLE_CHARACTERS
     )
     damaged = value[:index] + chr(ord(value[index]) ^ 1) + value[index + 1 :]
     path.write_text(json.dumps(json.loads(content) | {name: damaged}))
