@@ -9,3 +9,5 @@ Found by a model's review of 72c04c1f.
 | After the leader's clock was set back by an hour, `finish` did not seal the run | The end of the wait for phones was a wall-clock time | It moves back with the clock | `test_clock_that_steps_back_does_not_lengthen_the_wait` |
 
 Deleting all parts without a manifest lost: a recovery writes its snapshot while an aggregator already leads.
+
+With a limit of 8 connections, which equals the leader's own pool, the aggregator is now elected but the shards then get none, and no step follows. With 10 connections and 10 shards, steps resumed 11.6 s after the kill.
