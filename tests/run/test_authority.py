@@ -186,8 +186,10 @@ def test_no_run_is_created_from_a_directory_with_a_removed_authority(run):
     other = create_next_run(run, "other", source="--deployment")
     old_pem, authority_path = run.bundle.authority_pem, run.phone_path / "authority.pem"
     authority_path.write_text(change_authority(run).removeprefix(old_pem))
-    for directory in (run, other):
-        run_command("admin", directory, "update-enrolment")
+    run_command("admin", run, "update-enrolment")
+    for action in (["update-enrolment"], ["rotate", "enrolment-secret"]):
+        with pytest.raises(ConfigurationError, match="removed in another run's directory"):
+            run_command("admin", other, *action)
     with pytest.raises(ConfigurationError, match="removed in another run's directory"):
         create_next_run(other, "next", source="--deployment")
     # The operator trusts it again.

@@ -226,7 +226,7 @@ def _renew_certificate(run: "RunDirectory", arguments: argparse.Namespace) -> No
 
 
 def _update_enrolment(run: "RunDirectory", arguments: argparse.Namespace) -> None:
-    from splittune.run.authority_records import record_authorities
+    from splittune.run.authority_records import record_authorities, require_current_authorities
     from splittune.run.phone_files import update_enrolment_file
 
     if not run.bundle.has_package:
@@ -237,6 +237,7 @@ def _update_enrolment(run: "RunDirectory", arguments: argparse.Namespace) -> Non
     run.upgrade_store()
     with run.open_ledger() as ledger:
         record_authorities(ledger, run.bundle)
+        require_current_authorities(ledger, run.bundle)
     print(f"Give phones {run.enrolment_path} or {run.phone_path}")
 
 

@@ -6,6 +6,7 @@ import secrets
 from splittune.errors import ConfigurationError
 from splittune.files import lock_directory, replace_file
 from splittune.ledger.rotations import Rotation, SecretKind
+from splittune.run.authority_records import require_current_authorities
 from splittune.run.credentials import create_secret, hash_secret
 from splittune.run.directory import RunDirectory
 from splittune.run.enrolment_tokens import create_token_key
@@ -59,6 +60,9 @@ def _add_value(run: RunDirectory, kind: SecretKind, keeps_previous: bool) -> Non
         ledger = stack.enter_context(run.open_ledger())
         # An unreachable store must leave the files unchanged, and an unwritable file the store.
         ledger.list_rotations()
+        if kind is SecretKind.ENROLMENT_SECRET:
+            # The operator gives the rewritten `enrolment.json` to phones.
+            require_current_authorities(ledger, run.bundle)
         ledger.append_rotation(Rotation(kind, _create_value(run, kind), keeps_previous))
 
 
