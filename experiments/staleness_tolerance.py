@@ -73,7 +73,7 @@ def install_variant(variant: Variant) -> None:
     states: dict[tuple[int, int], tuple[np.ndarray, np.ndarray]] = {}
 
     def update_matrix(
-        exponent, weight, previous_covariance, deviation, previous_momentum, momentum, direction
+        exponent, weight, previous_covariance, deviation, previous_momentum, momentum, origin, direction
     ):
         key = (direction.base.size, direction.ctypes.data - direction.base.ctypes.data)
         slow, previous_direction = states.get(key, (np.zeros_like(momentum), np.zeros_like(momentum)))
@@ -82,7 +82,9 @@ def install_variant(variant: Variant) -> None:
         covariance = previous_covariance.add_rows(samples, weight * (1 - variant.covariance_decay))
         whitened = covariance.whiten_rows(momentum + variant.slow_gain * slow, exponent)
         current = (compute_orthogonalizer(whitened) @ whitened).astype(np.float32)
-        direction[:] = current + variant.lookahead * (current - previous_direction)
+        # The optimizer moves by `2 * direction - origin`.
+        origin[:] = current - variant.lookahead * (current - previous_direction)
+        direction[:] = current
         states[key] = (slow, current)
         return covariance
 

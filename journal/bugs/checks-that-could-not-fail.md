@@ -9,6 +9,7 @@ Found by a model's review of 72c04c1f. None of the tests below was seen to fail.
 | `failover`, `rerouting` and `faults_under_load` ran only on a stored record, and CI injected no partition. | `test_commits_resume_and_phones_move_during_real_partitions` cuts a shard, and then the leader, off with a packet filter. |
 | The stored record had excused violations of `message_saved_once` and `reference_deletion`. | A new record passes every check, and no exception remains. |
 | A restored phone could skip every message up to its first `join`. | Half of the phones now pass IDs. They may skip only messages that were listed before a step which the backup lacks. |
+| The experiments were only imported. | The two that patch the optimizer run on a tiny model. The first change of the optimizer since then broke one, which the test showed. |
 | The rehearsal released its ports before it used them. | They stay reserved. |
 | The tests that need `promtool`, `spin` or a compiler were skipped without them. | They fail in CI, and the summary lists every skip. |
 
@@ -30,3 +31,6 @@ so it would fail CI at random. The three other timed checks held in those runs, 
 | `test_newcomers_and_commands_do_not_depose_an_idle_leader` | No election in 4 s, with a timeout of 2 s | A follower's clock advances with its renewals. The test fails if an answer does not end the silence. |
 | `test_call_times_out_during_an_outage_*` | 0.5 s for every call | Only for the call that must time out |
 | Stubs that block until the call has returned | 10 and 15 s | 180 s, which only a failing test reaches |
+
+The other short timeouts, in the tests of the transport, the bucket and PostgreSQL, limit only calls that must time out or are retried, and were kept. They are among 267 tests that passed
+while each test process was stopped for 0.1 to 1.2 s about once a second. The two tests of the keyframe budget assert upper bounds that a slow machine does not tighten.

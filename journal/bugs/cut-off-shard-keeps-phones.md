@@ -37,6 +37,18 @@ Three more causes of a late or needless move:
 
 **Cost:** in an outage of all aggregators for over 4 s, the sleeping phones whose `check` falls into it lose their hint and join again.
 
+## Repeats
+
+The unchanged `before_commit` test passed 90 of 90 times. Three ran at once on four cores of a machine with 32, whose load average was 90 to 140. The times are those
+of each run's last phone, as minimum, median, 90th percentile and maximum. After the refusal, the time is a `join` and steps on a shared core, so
+a machine that is several times more overloaded can still miss 10 s.
+
+| Commit | Beside | Refusal, s | Receipt of the other shard, s |
+| --- | --- | --- | --- |
+| 2042b1ba | Other tests on the same cores | 3.8, 4.0, 4.1, 4.1 | 5.1, 5.8, 6.2, 8.0 |
+| d751f88e | Other tests on the same cores | 3.6, 4.0, 4.1, 4.1 | 5.2, 6.0, 6.9, 8.9 |
+| e52c1f63 | A full run of CI | 3.9, 4.0, 4.1, 4.1 | 5.1, 5.8, 6.2, 6.9 |
+
 ## Tests
 
 - `faults/test_cut_off_shard.py::test_shard_refuses_every_request_once_its_view_expires`
