@@ -24,6 +24,10 @@ A model as tester then showed that the usual case still put back such a round. `
 
 That test then failed once in a model's review. The scrubber had rewritten the tail's parent, from which a claimant infers a rollback, so the gap stayed. The former leader no longer infers what it knows.
 
+A follower that claims first still infers it, as a model's review pointed out. The former leader or the follower's scrubber then fills the gap. If both aggregators stop before that, the log does not load,
+and steps that the follower has acknowledged lie behind the gap. This is **open**: the direct fix reads every unpacked entry at each election, which was not timed.
+Test: `test_update_survives_a_gap_across_which_a_follower_has_claimed`.
+
 The retention fails if the store is replaced within about a second of that round, or if the leader dies after it has written into the replacement. Stopping all aggregators, emptying the store and restoring again then works.
 Test: `test_round_after_a_complete_backup_survives_its_restore_under_the_leader`.
 
@@ -39,4 +43,4 @@ Every byte that a server can then read is the same in both. The first must conti
 A database that fails over to an old disk, or a bucket that forgets an object, has broken its own promise of durability, and no client can read back what it lost. A watermark halts the run, and `splittune store` avoids the case.
 A receipt under a retired key cannot halt a run, since whoever made the operator retire that key could forge it.
 
-Test of the limit: `test_old_store_without_any_watermark_serves_phones_until_one_contradicts_it`.
+Tests of the limit: the expected failure `test_old_store_without_any_watermark_acknowledges_no_step`, and `test_old_store_without_any_watermark_serves_phones_until_one_contradicts_it`.

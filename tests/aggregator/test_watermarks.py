@@ -6,8 +6,10 @@ import dataclasses
 
 import pytest
 
+from splittune.commitlog.restart import fill_gap
+from splittune.commitlog.scrubber import Scrubber
 from splittune.config.store_url import get_store_directory
-from splittune.errors import RefusalError, StoreUnavailableError
+from splittune.errors import ObjectLostError, RefusalError, StoreUnavailableError
 from splittune.ledger.client import Ledger
 from splittune.ledger.opening import open_ledger
 from splittune.ledger.records import RunState, Stream
@@ -21,6 +23,7 @@ from splittune.shard.run_tracker import RunTracker
 from tests.aggregator.local_servers import create_access, run_with_servers, wait_for_condition
 from tests.aggregator.test_differential_privacy import PRIVACY
 from tests.aggregator.test_server import build_steps_submission, read_status
+from tests.cluster_harness import list_files
 from tests.ledger.fixtures import (
     PHONE_IDS,
     RUN_ID,
@@ -254,3 +257,106 @@ def test_round_after_a_complete_backup_survives_its_restore_under_the_leader(acc
     run_with_servers(access, scenario, optimizers={})
     with open_ledger(access.store, RUN_ID) as ledger:
         assert ledger.read_adapters().shard_version_number == 1
+
+
+def pause_scrubbers(monkeypatch):
+    """Return the event that lets them begin their first pass."""
+    is_resumed, run_scrubber = asyncio.Event(), Scrubber.run
+
+    async def run_after_pause(scrubber):
+        await is_resumed.wait()
+        await run_scrubber(scrubber)
+
+    monkeypatch.setattr(Scrubber, "run", run_after_pause)
+    return is_resumed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader reads a round's blobs only later")
+def test_round_directly_before_the_loss_survives_a_restore_under_the_leader(access, tmp_path, monkeypatch):
+    # The store is lost within the first interval of the retention.
+    monkeypatch.setattr("splittune.aggregator.retained_blobs.INTERVAL_SECONDS", 3600)
+    pause_scrubbers(monkeypatch)
+    directory, backup = get_store_directory(access.store.url), select_store(access, tmp_path / "backup")
+
+    async def scenario(servers):
+        server = servers.get_leader()
+        await servers.aggregators.commit_submission(build_steps_submission([0]))
+        await asyncio.to_thread(back_up_run, access, backup.store)
+        await run_as_command(access, commit_round)
+        for index in range(3):
+            await servers.store.call_ledger(Ledger.announce_next_run, str(index))
+        election_count = server._election_count
+        directory.rename(tmp_path / "lost")
+        (tmp_path / "backup").rename(directory)
+        await wait_for_condition(lambda: server._election_count > election_count)
+        return await read_status(servers)
+
+    assert run_with_servers(access, scenario, optimizers={}).lost_object_count == 0
+
+
+@pytest.mark.parametrize(
+    "repairer",
+    [
+        "former leader",
+        "scrubber",
+        pytest.param(
+            None,
+            marks=pytest.mark.xfail(
+                strict=True, raises=ObjectLostError, reason="a claimant checks only the tail's parent"
+            ),
+        ),
+    ],
+)
+def test_update_survives_a_gap_across_which_a_follower_has_claimed(access, tmp_path, monkeypatch, repairer):
+    """Without a `repairer`, both aggregators stop before the new leader's scrubber begins."""
+    is_scrubbing = pause_scrubbers(monkeypatch)
+    directory, backup = get_store_directory(access.store.url), select_store(access, tmp_path / "backup")
+
+    async def scenario(servers):
+        leader, follower = servers.get_leader(), servers.launch_aggregator({})
+        catch_up, polling_lock = follower._node.catch_up, asyncio.Lock()
+        is_tail_rewritten, is_gap_filled = asyncio.Event(), asyncio.Event()
+
+        async def catch_up_with_lock():
+            async with polling_lock:
+                return await catch_up()
+
+        async def rewrite_tail_and_fill_gap(stores, chain):
+            for index in (-2, -1):
+                name = chain.get_entry_name(chain.next_index + index)
+                await stores.write_object(name, chain.unpacked_entries[index])
+            is_tail_rewritten.set()
+            await wait_for_condition(lambda: repairer == "former leader" and follower._election_count)
+            await fill_gap(stores, chain)
+            is_gap_filled.set()
+
+        monkeypatch.setattr(follower._node, "catch_up", catch_up_with_lock)
+        monkeypatch.setattr(
+            follower._following._detector, "should_claim", lambda *_: is_tail_rewritten.is_set()
+        )
+        monkeypatch.setattr("splittune.aggregator.server.fill_gap", rewrite_tail_and_fill_gap)
+        await servers.aggregators.commit_submission(build_steps_submission([0]))
+        await asyncio.to_thread(back_up_run, access, backup.store)
+        for index in range(6):
+            await servers.store.call_ledger(Ledger.announce_next_run, str(index))
+        index = leader._node.position.index
+        await wait_for_condition(lambda: follower._node.has_state and follower._node.position.index >= index)
+        async with polling_lock:
+            directory.rename(tmp_path / "lost")
+            (tmp_path / "backup").rename(directory)
+            await wait_for_condition(is_tail_rewritten.is_set)
+        await wait_for_condition(
+            is_gap_filled.is_set if repairer == "former leader" else lambda: follower.leadership
+        )
+        await servers.stop_aggregator(leader)
+        await servers.start_aggregators(0)
+        receipts = await servers.aggregators.commit_submission(build_steps_submission([1]))
+        assert receipts == [build_receipt()]
+        if repairer == "scrubber":
+            is_scrubbing.set()
+            names = {path.name for path in (tmp_path / "lost").rglob("*.entry")}
+            await wait_for_condition(lambda: names <= {path.name for path in list_files(directory)})
+
+    run_with_servers(access, scenario, optimizers={})
+    with open_ledger(access.store, RUN_ID) as ledger:
+        assert ledger.read_status().update_count == 2

@@ -271,6 +271,22 @@ def test_phone_with_a_receipt_of_a_retired_key_does_not_train_on_an_old_store(tm
         cluster.wait_for_phones()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no server has a record of the lost steps"
+)
+def test_old_store_without_any_watermark_acknowledges_no_step(tmp_path):
+    with FaultCluster(tmp_path, shard_count=1, aggregator_count=0) as cluster:
+        train_past_backup(cluster, tmp_path / "backup")
+        stop_servers(cluster)
+        replace_store(cluster, tmp_path / "backup")
+        cluster.start_servers()
+        phone = cluster.start_phone(1, max_epochs=1)
+        cluster.wait_until(lambda: phone.exit_code is not None, allowed_exit_codes=EXIT_CODES)
+        if receipts := cluster.read_events(1, ReceiptEvent):
+            pytest.fail(f"the old store has issued {len(receipts)} receipts to a new phone")
+        assert phone.exit_code == ROLLBACK_EXIT_CODE
+
+
 def test_old_store_without_any_watermark_serves_phones_until_one_contradicts_it(tmp_path):
     """No server can distinguish this store from one that was stopped at the backup."""
     with FaultCluster(tmp_path, shard_count=1, aggregator_count=0) as cluster:

@@ -5,9 +5,12 @@ import shutil
 import pytest
 
 from splittune import Message, withdraw_phone
+from splittune.phone.step.plan import StepPlan
 from splittune.protocol.messages import StepStage
 from tests.cluster_harness import create_messages
+from tests.end_to_end.test_successive_runs import start_next_run
 from tests.phone.harness_phone import SimulatedCrashError, create_crash_hooks
+from tests.phone.test_keyboard_app import AppPhone, start_own_harness
 
 FIRST, SECOND, THIRD = MESSAGES = [Message(1, "see you"), Message(2, "on my way home"), Message(3, "ok")]
 
@@ -69,3 +72,24 @@ def test_deletion_erases_the_highest_id(phone):
     phone.train([Message("sms/+15550100", FIRST.text)])
     phone.train([])
     assert not phone.has_text_on_disk("sms/+15550100")
+
+
+@mark_known_issue("the checkpoint's count of sent batches also covers an earlier batch that never arrived")
+def test_lost_request_is_trained_in_the_next_run_although_a_later_batch_was_saved(tmp_path):
+    with start_own_harness(tmp_path) as harness:
+        phone = AppPhone(harness, tmp_path / "app")
+        phone.run_app([FIRST], create_crash_hooks(StepStage.BEFORE_COMMIT))
+        with phone.edit_state() as state:
+            (lost_id,) = state.run.batches
+        release_batch = StepPlan.release_batch
+        with pytest.MonkeyPatch.context() as patch:
+            # The later batch overtakes the retry, which the run's end then prevents.
+            patch.setattr(
+                StepPlan, "release_batch", lambda plan, key: key == lost_id or release_batch(plan, key)
+            )
+            phone.run_app([FIRST, SECOND])
+        if {step.batch_id == lost_id for step in phone.list_saved_steps()} != {False}:
+            pytest.fail("the first run must save only the later batch")
+        harness.seal_run()
+        start_next_run(harness, "second")
+        assert phone.run_app(MESSAGES) == {FIRST.text, THIRD.text}

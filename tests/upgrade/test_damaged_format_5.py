@@ -4,8 +4,13 @@ import pytest
 
 from splittune.commitlog.copying import find_last_record
 from splittune.commitlog.format import parse_index
+from splittune.errors import ObjectLostError
 from splittune.ledger.opening import open_ledger
 from splittune.ledger.records import RunState
+from splittune.rpc.access import RunAccess
+from splittune.run.store_copies import back_up_run
+from tests.aggregator.local_servers import SIGNING_KEY
+from tests.cluster_harness import list_files
 from tests.ledger.fixtures import RUN_ID, build_receipt, build_update, dump_state
 from tests.polling import wait_until
 from tests.upgrade.test_format_5 import select_store  # noqa: F401
@@ -55,3 +60,36 @@ def test_leader_adds_no_record_to_a_closed_log(select_store):
         ledger.set_moved_to("")
     with open_ledger(select_store("moved"), RUN_ID) as ledger:
         assert ledger.read_status().update_count == 30
+
+
+def delete_entry(directory, entry_index):
+    """Return the contents of the earlier entries."""
+    paths = sorted(directory.rglob("*.entry"), key=lambda path: path.name)
+    paths[entry_index].write_bytes(b"")
+    return [path.read_bytes() for path in paths[:entry_index]]
+
+
+def back_up_store(source, destination):
+    back_up_run(RunAccess(source, RUN_ID, b"manifest", SIGNING_KEY), destination)
+
+
+@pytest.mark.xfail(strict=True, raises=ObjectLostError, reason="a backup omits a snapshot of format 5")
+def test_backup_has_the_state_of_a_log_that_needs_its_old_snapshot(select_store, tmp_path):
+    expected = read_state(select_store("open"))
+    delete_entry(tmp_path / "open", 5)
+    back_up_store(select_store("open"), select_store("copy"))
+    assert read_state(select_store("copy")) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no pack has the entries before the snapshot")
+def test_backup_has_the_intact_entries_before_the_snapshot(select_store, tmp_path, monkeypatch):
+    monkeypatch.setattr("splittune.commitlog.packs.MAX_PACK_ENTRY_COUNT", 5)
+    entries = delete_entry(tmp_path / "open", 5)
+    with open_ledger(select_store("open"), RUN_ID) as ledger:
+        ledger.set_run_state(RunState.OPEN)
+        leader = ledger.connection.node.leader
+        wait_until(lambda: len(leader.chain.unpacked_entries) < 5 and not leader.is_snapshot_due)
+    back_up_store(select_store("open"), select_store("copy"))
+    contents = [path.read_bytes() for path in list_files(tmp_path / "copy")]
+    # A pack contains its entries verbatim.
+    assert all(any(entry in content for content in contents) for entry in entries)

@@ -338,3 +338,22 @@ def test_next_run_gets_only_the_tokens_that_an_earlier_release_has_not_sent(tmp_
         start_next_run(harness, "second")
         phone.ship_enrolment()
         assert phone.run_app([Message(1, text), Message(2, KEPT)]) == {text[128:], KEPT}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times become IDs, which must be distinct")
+def test_example_app_trains_two_old_messages_with_one_time(harness, tmp_path):
+    phone = AppPhone(harness, tmp_path)
+    (tmp_path / "used-times").write_text("1.0")
+    messages = [Message(1.0, "the first"), Message(2.0, "the second"), Message(2.0, "the third")]
+    assert phone.run_app(messages) == get_texts(*messages[1:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored only the highest time")
+def test_cutoff_of_a_clock_that_was_ahead_skips_no_later_message(harness, tmp_path):
+    phone = AppPhone(harness, tmp_path)
+    (tmp_path / "cutoff-time").write_text("100.0\n")
+    sent, later = (
+        Message(100.0, "sent while the clock was ahead"),
+        Message(2.0, "written after its correction"),
+    )
+    assert phone.run_app([sent, later]) == get_texts(later)
