@@ -24,6 +24,7 @@ A model as tester broke the first version twice:
 
 - A log that had lost an entry before its snapshot trained under 72c04c1f, but no longer opened, and `recover` kept 3 of 120 steps. Such a log now falls back to the converted snapshot.
   The entries before that stay unpacked. The collector leaves them, backups omit them, and `verify` fails at the gap as it did before.
+  A model's test of that omission showed that `backup` failed at its read-back until a leader had written a new snapshot, since it ignored the old one. It now copies the snapshot that it has loaded.
 - A leader appended `DeploymentCreated` to a log that `set-store` had closed, which then had a record that its successor lacked. It now waits until the log is opened again.
 
 Tests: `test_format_5.py` and `test_damaged_format_5.py` in `tests/upgrade/`, on stores, a backup and a watermark that 72c04c1f wrote.

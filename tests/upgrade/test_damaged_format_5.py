@@ -4,7 +4,6 @@ import pytest
 
 from splittune.commitlog.copying import find_last_record
 from splittune.commitlog.format import parse_index
-from splittune.errors import ObjectLostError
 from splittune.ledger.opening import open_ledger
 from splittune.ledger.records import RunState
 from splittune.rpc.access import RunAccess
@@ -73,12 +72,17 @@ def back_up_store(source, destination):
     back_up_run(RunAccess(source, RUN_ID, b"manifest", SIGNING_KEY), destination)
 
 
-@pytest.mark.xfail(strict=True, raises=ObjectLostError, reason="a backup omits a snapshot of format 5")
-def test_backup_has_the_state_of_a_log_that_needs_its_old_snapshot(select_store, tmp_path):
+@pytest.mark.parametrize("entry_index", [1, 5])
+def test_backup_has_the_state_of_a_log_that_needs_its_old_snapshot(select_store, tmp_path, entry_index):
     expected = read_state(select_store("open"))
-    delete_entry(tmp_path / "open", 5)
+    delete_entry(tmp_path / "open", entry_index)
     back_up_store(select_store("open"), select_store("copy"))
     assert read_state(select_store("copy")) == expected
+    with open_ledger(select_store("copy"), RUN_ID) as ledger:
+        ledger.set_run_state(RunState.OPEN)
+        assert ledger.commit_group("a", [build_update(0, 10)]) == [build_receipt(10)]
+    with open_ledger(select_store("copy"), RUN_ID) as ledger:
+        assert ledger.read_status().update_count == 31
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no pack has the entries before the snapshot")

@@ -104,7 +104,9 @@ async def copy_log(
                 "use an empty destination"
             )
         # What the leader may delete comes first. The follower has the unpacked entries in memory.
-        manifest = await snapshots.use_newest_snapshot(source, copy_parts)
+        manifest = await snapshots.use_newest_snapshot(
+            source, copy_parts, may_precede_packs=follower.may_precede_packs
+        )
         lost_names = await _visit_live_blobs(follower, copy_object, advance_position)
     if lost_names:
         await check_losses(source, lost_names)

@@ -85,7 +85,8 @@ class LogFollower(ChainReader):
         self._is_state_dirty = False
         self._has_loaded = False
         self._has_claimed = False
-        self._may_precede_packs = False
+        self.may_precede_packs = False
+        """Whether it starts from a snapshot that precedes packs, which a copy of the log then needs too."""
         self._tail: EncodedEntry | None = None
         self._highest_packed_epoch = ""
         """Of the listed partial packs. A claim must exceed it, even if `log/` has no object of it."""
@@ -186,9 +187,9 @@ class LogFollower(ChainReader):
         try:
             return await self._follow_log()
         except ObjectLostError:
-            if self._has_loaded or self._may_precede_packs or not await self.is_behind_snapshot():
+            if self._has_loaded or self.may_precede_packs or not await self.is_behind_snapshot():
                 raise
-        self._may_precede_packs = self._is_state_dirty = True
+        self.may_precede_packs = self._is_state_dirty = True
         self.chain = Chain()
         return await self._follow_log()
 
@@ -257,7 +258,7 @@ class LogFollower(ChainReader):
             return chain
 
         chain = await snapshots.use_newest_snapshot(
-            self.stores, restore_snapshot, may_precede_packs=self._may_precede_packs
+            self.stores, restore_snapshot, may_precede_packs=self.may_precede_packs
         )
         self.chain = chain or Chain()
         if self._is_state_dirty:

@@ -142,7 +142,7 @@ async def _add_packed_tails(stores: StoreSet, view: quorum.QuorumView) -> list[s
 class _PrefixFollower(LogFollower):
     async def apply_prefix(self) -> EncodedEntry | None:
         """Return the last applied entry, unless the log's creation is incomplete there."""
-        self._may_precede_packs = True
+        self.may_precede_packs = True
         await self._restore_state()
         view = await quorum.list_all(self.stores, format_listing_start(self.chain.position))
         view = await remove_foreign_tail(self.stores, view, self.chain.position, self.contains_position)
