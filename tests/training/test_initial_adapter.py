@@ -18,7 +18,7 @@ from splittune.training.progress import RunProgress
 from splittune.training.stream_optimizer import RoundSum, create_optimizers
 
 ROUND_TOKEN_COUNT = 4096
-ROUND_COUNT = 40
+ROUND_COUNT = 20
 
 
 @pytest.mark.parametrize("order", ["steered", "unsteered"])
@@ -43,19 +43,23 @@ def test_run_from_an_adapter_of_other_text_ends_like_one_from_the_base_model(pre
     assert continued.perplexity <= 1.03 * restarted.perplexity
 
 
-def measure_final_rate_fraction(model_directory, optimum_scale, optimum_offset, values=None):
-    """Minimize a noisy quadratic loss, and return the peak rate over that of a run from the base model."""
-    settings = build_settings({"training.epochs": 1} | (values or {})).training
+def measure_rate_fractions(model_directory, optima):
+    """Minimize noisy quadratic losses, and return each round's rate over a run's from the base model.
+
+    `optima` has a factor on the initial weights, and one on a random offset, for each round.
+    """
+    settings = build_settings({"training.epochs": 1}).training
     spec = inspect_model(ModelSettings(name=str(model_directory)))
     optimizer = create_optimizers(settings, spec, has_initial_adapter=True).shard
     random_generator = np.random.default_rng(0)
-    weights, offset = 0.05 * random_generator.standard_normal((2, optimizer.value_count), np.float32)
-    optimum = optimum_scale * weights + optimum_offset * offset
-    curvature = 2 / float(weights @ weights)
-    state, progress = OptimizerState(), RunProgress(reported_token_count=ROUND_COUNT * 100)
-    rates = []
-    for _ in range(ROUND_COUNT // 2):
-        gradient = curvature * (weights - optimum + 0.02 * random_generator.standard_normal(len(weights)))
+    initial, offset = 0.05 * random_generator.standard_normal((2, optimizer.value_count), np.float32)
+    curvature = 2 / float(initial @ initial)
+    weights, state, progress = initial, OptimizerState(), RunProgress(reported_token_count=ROUND_TOKEN_COUNT)
+    full_rate = create_optimizers(settings, spec).shard.plan_regularization(progress).learning_rate
+    fractions = []
+    for scale, offset_scale in optima:
+        noise = 0.02 * random_generator.standard_normal(len(weights))
+        gradient = curvature * (weights - scale * initial - offset_scale * offset + noise)
         round_sum = RoundSum(
             gradient_sum=ROUND_TOKEN_COUNT * gradient,
             token_count=ROUND_TOKEN_COUNT,
@@ -63,16 +67,19 @@ def measure_final_rate_fraction(model_directory, optimum_scale, optimum_offset, 
         )
         step = optimizer.apply_round(weights, state, round_sum, progress)
         weights, state = step.weights, step.state
-        rates.append(step.learning_rate)
-    return max(rates) / create_optimizers(settings, spec).shard.plan_regularization(progress).learning_rate
+        fractions.append(step.learning_rate / full_rate)
+    return fractions
 
 
-@pytest.mark.parametrize(("optimum_scale", "optimum_offset"), [(0, 0), (1, 1), (2, 0)])
-def test_adapter_that_is_far_from_the_optimum_gets_the_full_rate(
-    pretrained_model, optimum_scale, optimum_offset
-):
-    assert measure_final_rate_fraction(pretrained_model, optimum_scale, optimum_offset) == pytest.approx(1)
+@pytest.mark.parametrize("optimum", [(0, 0), (1, 1), (2, 0)])
+def test_adapter_that_is_far_from_the_optimum_gets_the_full_rate(pretrained_model, optimum):
+    assert max(measure_rate_fractions(pretrained_model, [optimum] * ROUND_COUNT)) == pytest.approx(1)
 
 
 def test_adapter_at_the_optimum_keeps_a_low_rate(pretrained_model):
-    assert measure_final_rate_fraction(pretrained_model, 1, 0) < 0.2
+    assert max(measure_rate_fractions(pretrained_model, [(1, 0)] * ROUND_COUNT)) < 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first rounds decide the rate of the run")
+def test_rate_falls_again_if_only_the_first_phone_has_other_text(pretrained_model):
+    assert measure_rate_fractions(pretrained_model, [(0, 0)] * 6 + [(1, 0)] * 200)[-1] < 0.2
