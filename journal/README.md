@@ -139,6 +139,8 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [The Helm chart](helm-chart.md)
 - [Making a run operable from the documents alone](operability.md)
 - [Proxies, the phone distribution, Arm, and programs written for 0.1.0](distribution.md)
+- [Ten random fleets at 0.6.0, against earlier releases](cost-of-0.6.0.md)
+- [Promises that 0.6.0 adds](promises-of-0.6.0.md)
 - [Accuracy and memorization with the defaults of 0.4.0](accuracy-of-0.4.0.md)
 - [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
 - [The main job at 0.5.0, against earlier versions](cost-of-0.5.0.md)

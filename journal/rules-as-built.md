@@ -391,11 +391,11 @@ For the limits, `planned_token_count` adds at most their remaining tokens, and h
 | Peak learning rate (RMS of a step) | `0.0055 x (768 / hidden size) x (6 / blocks)^(1/3)`; at most 0.0055, and 0.002 for GPT-NeoX |
 | Its factor for B | `2 x rank / alpha`; above rank 8, also `sqrt(8 / rank)` |
 | Its factor for a small round | `sqrt(round tokens / 4096)`, unless the run has few rounds |
-| Its factor with an initial adapter | `sqrt(w / 30)`, at most 1 |
+| Its factor with an initial adapter | `sqrt(w / 30)`, or the [excess loss](bugs/initial-adapter-undertrains.md) over 0.1 nats if that is larger, and at most 1 |
 | Schedule | Warm-up over 6 rounds, then the mean remaining fraction of the open plans, and at least 5% |
 | Staleness | Past 3 rounds, the rate falls in proportion |
 | Cool-down of `admin finish` | The rate falls linearly over 5% more tokens |
-| Weight decay | 0.3 an epoch at the peak rate; none with an initial adapter |
+| Weight decay | 0.3 an epoch at the peak rate; with an initial adapter, times that second factor |
 | More than `U` epochs | More decay and a lower rate. Past `2 x U`, the same path in shorter steps |
 | Exported adapter | An average in which a version's weight grows with the 32nd power of the tokens before it. The power falls to 2 if phones replace each other or a late plan raises the rate, but not below `(100,000 / those tokens)^1.5` |
 

@@ -317,3 +317,55 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 - [A diverged adapter was exported silently, and an adapter was applied to other weights](diverged-adapter-is-exported.md)
 - [`init` altered another application's tables, and `status` migrated a store](foreign-schema-version.md)
 - [The leader of an old copy replaces the history of a store that returns](old-copy-replaces-intact-store.md)
+
+## Between 0.5.0 and 0.6.0
+
+- [A backup over a slow link never completed](backup-over-slow-link.md)
+- [A changed secret, and a likely one, had no limit on copies](changed-and-likely-secrets.md)
+- [Checks that could not fail, and tests with short timeouts](checks-that-could-not-fail.md)
+- [Backups, restores and moves reported success without proof](copies-without-proof.md)
+- [A copy went to another place than its URL named](copy-goes-elsewhere.md)
+- [A shard without the ledger kept a phone for 15 s](cut-off-shard-keeps-phones.md)
+- [References of deleted messages outlived an outage of their store](deleted-batches-outlive-an-outage.md)
+- [An erasure depended on files that it does not need](erasure-needs-intact-files.md)
+- [A store that refused deletions kept all gradient sums, silently](failed-deletions-are-silent.md)
+- [A directory store acknowledged a step whose fsync had failed](failed-fsync-counts-as-stored.md)
+- [After a mistaken file or column, a fleet trained its rows again](fleet-mistaken-file-trains-again.md)
+- [A fleet's part in a new directory selected other users than its converted peers](fleet-parts-disagree.md)
+- [A forked worker could spin forever in its first matrix product](fork-inherits-mkl-lock.md)
+- [A second simulation held out users that the first had trained on](held-out-users-change.md)
+- [Exports named other base weights than the run had trained on](hub-repository-layouts.md)
+- [A run from an initial adapter ended far worse than one from the base model](initial-adapter-undertrains.md)
+- [A killed optimizer child made the leader apply a round twice](killed-optimizer-child-applies-round-twice.md)
+- [An acknowledged step never trained the phone's adapters after a kill or a lost reply](killed-step-trains-only-the-shard.md)
+- [Repeated and late requests acted again](late-requests-act-again.md)
+- [`max_bytes`, `stop_event` and a result's counts held only inside a session](limits-outside-a-session.md)
+- [A log beside an old store hid that store's later commits](log-hides-old-tables.md)
+- [Evaluations divided long messages](long-messages-evaluated-in-parts.md)
+- [Losses in the store: what is noticed, and what cannot be](losses-without-a-witness.md)
+- [A batch whose request was lost was never trained after a withdrawal or in the next run](lost-request-is-never-trained.md)
+- [A new run gave phones an authority that had been removed](next-run-revives-removed-authority.md)
+- [One run's fault stopped the others, or lasted for good](one-run-stops-the-others.md)
+- [`--pack` did not train a message's first word](packed-first-word.md)
+- [No phone state of 72c04c1f opened](phone-format-3-does-not-open.md)
+- [An app's phone could not reach its deployment, for good](phone-is-stuck.md)
+- [The conversion of a phone's snapshot kept text, and trained messages again](phone-upgrade-evidence.md)
+- [A restored backup published a private round again, with other noise](private-round-has-two-noises.md)
+- [Two releases shared their protocol numbers](protocol-numbers-not-raised.md)
+- [After `recover`, a phone could not withdraw](recovery-forgets-retired-secret.md)
+- [After a restore, later messages with long string IDs were never trained](restore-skips-long-ids.md)
+- [A store's entries after its closing or its halt blocked a copy](return-to-a-former-store.md)
+- [A revoked evaluating user returned to a fleet as a new phone](returning-evaluator-loses-revocation.md)
+- [A returning evaluating user never evaluated, and blocked `export`](returning-evaluator-never-evaluates.md)
+- [New messages under reused IDs were never trained, and were reported as trained](reused-message-ids.md)
+- [With several runs, phones lost messages, repeated them, or crashed](runs-take-the-wrong-messages.md)
+- [SQLite: other libraries' defaults, and SQLITE_READONLY taken for corruption](sqlite-defaults-and-read-only.md)
+- [A shard refused phones after its store had returned](stale-halt-refuses-phones.md)
+- [An ordinary error of a store ended a command](store-errors-end-commands.md)
+- [Three faults outlasted their cause](store-errors-outlast-their-cause.md)
+- [No store or backup of 72c04c1f opened](store-of-72c04c1f-does-not-open.md)
+- [Exports without quoting were read as CSV](unquoted-exports.md)
+- [A blob on a bad sector stopped the rounds, without an alert](unreadable-blob-stops-rounds.md)
+- [A leader that committed no rounds kept its role, and one that worked lost it](useless-leader-keeps-its-role.md)
+- [`verify` blamed healthy runs, and missed lost objects](verify-during-changes.md)
+- [Watermarks and remembered halts stopped runs that had lost nothing](watermark-halts-intact-store.md)
