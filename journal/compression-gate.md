@@ -113,6 +113,33 @@ So the short emulations do not show that the reference job passes, and the bug s
 The package has two thirds of the cost, for 95% of these small phones' bytes. The inference above predicted 0.56% to 0.70% for this package. The three columns are from three commits.
 New `none` runs were started again, and stopped after a tenth because they could not finish. `codec-alone` was not run, nor was either case on `languages`.
 
+## A quarter of the noise
+Two long real runs had lost 2.0% and 2.3%, and no part had been singled out. Costs had been about proportional to the noise's energy, so every large source now has at most a quarter of that of the second run:
+
+| Source | Before | Now |
+| --- | --- | --- |
+| The package's noise for each value | Grows with the root of the values past 157 million: 1.40 | Falls with the values past 100 million: 0.33 |
+| The factor on a wide model's data-rich gradients | 6 | 1.5 |
+| A further factor on its adapter gradient | 2 | 1 |
+
+The activation's noise follows the gradients' factor to the power 0.75, so it falls only to 0.35. The package grows from 74.6 to 111.6 MB. distilgpt2 is unchanged.
+
+Both sides of each pair ran on fd8741ba with only this change, which became eb228eb9. So they precede the stricter limit on copies. The compressed runs had `assumed_tokens_per_weight = 2400`.
+`benchmarks/results/emulation_pythia_1b_fine.jsonl` has the records.
+
+| Seed on `forum` | `none` | Compressed | Change | Frames of a phone |
+| --- | --- | --- | --- | --- |
+| 1 | 27.483 | 27.592 | +0.40% | 2.7 MB |
+| 2 | 27.376 | 27.509 | +0.49% | 2.7 MB |
+| 3 | 27.376 | 27.546 | +0.62% | 2.7 MB |
+
+The mean is **+0.50%, with a standard error of 0.07%**, and 99.2% of the loss reduction is kept. It was the only setting tried. Each run took 67 to 78 minutes on two overloaded cores.
+
+**Wrong guess:** about +0.25%. These frames have three times the noise energy of the earlier `forum` rows, which may explain the rest. The parts were not separated.
+
+- **The reference job's 183 MB are not measured.** Its training traffic was 77.3 MB at a factor of 1, and 48.5 MB at 6. Interpolation in the logarithm gives 71 MB at 1.5, without the finer adapter gradient.
+- **Not run:** `languages`, a real pair, and a long run. If long runs still lose 2.5 times as much as short ones, as they did, this setting would end at 1.2% and fail.
+
 ## The data-rich size
 pythia-14m at rank 1 with one block on the phone, all of `forum`, 3 epochs: 214 tokens an epoch for each weight. `benchmarks/results/emulation_data_rich.jsonl` has the records.
 

@@ -9,16 +9,16 @@ Each series had its own idle virtual machine with 32 AMD EPYC cores.
 
 | Seed | Corpus, kind, users | 0.4.0 | 0.5.0 | fd8741ba | 44015ced | Centralized | Training kB a phone: 0.5.0, 44015ced | Training, s | Step's p99, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 101 | chat, repetitive, 77 | 42.1 | 42.25 | 42.66 | **42.82** | C101 | 319, 299 | 44.6, 31.3 | 12.8, 9.5 |
-| 102 | forum, ordinary, 19 | 62.87 | 62.7 | 63.03 | **63.01** | C102 | 1888, 1917 | 54.6, 49.7 | 8.6, 7.2 |
-| 103 | chat, dominant, 83 | 40.98 | 41.8 | 41.22 | **40.19** | C103 | 345, 337 | 51.3, 41.3 | 15.8, 9.6 |
-| 104 | forum, repetitive, 43 | 59.24 | 59.33 | 60.08 | **60.1** | C104 | 920, 867 | 58.1, 44.9 | 11.5, 8.9 |
-| 105 | chat, ordinary, 93 | 38.95 | 38.93 | 38.89 | **39.1** | C105 | 277, 279 | 48.8, 40.8 | 17.7, 14.6 |
-| 106 | chat, dominant, 93 | 40.85 | 43.37 | 39.7 | **40.37** | C106 | 307, 299 | 50.5, 41.4 | 11.5, 8.1 |
-| 107 | forum, repetitive, 63 | 58.61 | 58.16 | 58.55 | **59.06** | C107 | 706, 651 | 75.6, 50.6 | 17.9, 11.8 |
-| 108 | forum, ordinary, 96 | 64.86 | 64.79 | 64.93 | **65.19** | C108 | 482, 501 | 59.6, 54.6 | 14.2, 12.9 |
-| 109 | languages, dominant, 98 | 72.99 | 77.3 | 73.94 | **73.77** | C109 | 688, 629 | 104.2, 90.5 | 29.2, 17.6 |
-| 110 | languages, repetitive, 84 | 95.43 | 95.7 | 96.3 | **97.56** | C110 | 589, 542 | 77.8, 55.5 | 18.7, 15.5 |
+| 101 | chat, repetitive, 77 | 42.1 | 42.25 | 42.66 | **42.82** | 45.12 | 319, 299 | 44.6, 31.3 | 12.8, 9.5 |
+| 102 | forum, ordinary, 19 | 62.87 | 62.7 | 63.03 | **63.01** | 64.71 | 1888, 1917 | 54.6, 49.7 | 8.6, 7.2 |
+| 103 | chat, dominant, 83 | 40.98 | 41.8 | 41.22 | **40.19** | 42.32 | 345, 337 | 51.3, 41.3 | 15.8, 9.6 |
+| 104 | forum, repetitive, 43 | 59.24 | 59.33 | 60.08 | **60.1** | 62.95 | 920, 867 | 58.1, 44.9 | 11.5, 8.9 |
+| 105 | chat, ordinary, 93 | 38.95 | 38.93 | 38.89 | **39.1** | 40.15 | 277, 279 | 48.8, 40.8 | 17.7, 14.6 |
+| 106 | chat, dominant, 93 | 40.85 | 43.37 | 39.7 | **40.37** | 40.59 | 307, 299 | 50.5, 41.4 | 11.5, 8.1 |
+| 107 | forum, repetitive, 63 | 58.61 | 58.16 | 58.55 | **59.06** | 61.88 | 706, 651 | 75.6, 50.6 | 17.9, 11.8 |
+| 108 | forum, ordinary, 96 | 64.86 | 64.79 | 64.93 | **65.19** | 66.94 | 482, 501 | 59.6, 54.6 | 14.2, 12.9 |
+| 109 | languages, dominant, 98 | 72.99 | 77.3 | 73.94 | **73.77** | not finished | 688, 629 | 104.2, 90.5 | 29.2, 17.6 |
+| 110 | languages, repetitive, 84 | 95.43 | 95.7 | 96.3 | **97.56** | 102.74 | 589, 542 | 77.8, 55.5 | 18.7, 15.5 |
 
 Centralized is `benchmarks.accuracy.centralized train --mode shuffled --round-tokens 1024`, with its default rate and all repetitions. It is **not tuned**, so it is no lower bound.
 

@@ -353,6 +353,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 - [A restored backup published a private round again, with other noise](private-round-has-two-noises.md)
 - [Two releases shared their protocol numbers](protocol-numbers-not-raised.md)
 - [After `recover`, a phone could not withdraw](recovery-forgets-retired-secret.md)
+- [A leader that lacks one run's model resigns to a follower that no shard reaches](resignation-loop.md)
 - [After a restore, later messages with long string IDs were never trained](restore-skips-long-ids.md)
 - [A store's entries after its closing or its halt blocked a copy](return-to-a-former-store.md)
 - [A revoked evaluating user returned to a fleet as a new phone](returning-evaluator-loses-revocation.md)
