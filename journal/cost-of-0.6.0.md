@@ -17,7 +17,7 @@ Each series had its own idle virtual machine with 32 AMD EPYC cores.
 | 106 | chat, dominant, 93 | 40.85 | 43.37 | 39.7 | **40.37** | 40.59 | 307, 299 | 50.5, 41.4 | 11.5, 8.1 |
 | 107 | forum, repetitive, 63 | 58.61 | 58.16 | 58.55 | **59.06** | 61.88 | 706, 651 | 75.6, 50.6 | 17.9, 11.8 |
 | 108 | forum, ordinary, 96 | 64.86 | 64.79 | 64.93 | **65.19** | 66.94 | 482, 501 | 59.6, 54.6 | 14.2, 12.9 |
-| 109 | languages, dominant, 98 | 72.99 | 77.3 | 73.94 | **73.77** | not finished | 688, 629 | 104.2, 90.5 | 29.2, 17.6 |
+| 109 | languages, dominant, 98 | 72.99 | 77.3 | 73.94 | **73.77** | 76.7 | 688, 629 | 104.2, 90.5 | 29.2, 17.6 |
 | 110 | languages, repetitive, 84 | 95.43 | 95.7 | 96.3 | **97.56** | 102.74 | 589, 542 | 77.8, 55.5 | 18.7, 15.5 |
 
 Centralized is `benchmarks.accuracy.centralized train --mode shuffled --round-tokens 1024`, with its default rate and all repetitions. It is **not tuned**, so it is no lower bound.

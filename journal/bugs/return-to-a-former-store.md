@@ -22,3 +22,13 @@ a store unreadable for commands until the next election. That loses nothing, and
 **Tests.** `test_newer_backup_replaces_a_halted_old_copy_unless_that_has_saved_more`, `test_run_returns_to_a_store_in_which_servers_have_held_elections`,
 `test_record_after_the_closing_blocks_neither_a_repeated_move_nor_a_return`, `test_pack_is_rebuilt_from_a_backup_that_has_its_entries`,
 `test_return_that_crashes_at_any_write_never_leaves_both_stores_open`, and `test_next_run_continues_from_the_newest_version_that_a_halted_run_still_has`.
+
+## A return that was killed after its claim could not be repeated
+
+**Found by** the state machine of the operator's commands, in one full test run of three. 24 repetitions of that seed passed, so the cause came from the stores that the failure had left.
+
+A former store in which servers have held elections has a history of its own, which a return ends with a claim. If the command was killed between that claim and its first entry, no reader could tell whether the last
+entry was committed. Each repetition failed with "the stores disagree about the last entry", and the run stayed closed until an aggregator held an election there. Nothing was lost.
+
+`set-store` now holds that election itself (`decide_last_entry`). A read of the target, which was tried first, holds none. The saved stores then completed their move.
+`test_return_is_repeated_after_a_crash_between_a_claim_and_its_first_entry` crashes at every write, and fails without the fix. Nobody else has checked this fix.

@@ -332,6 +332,22 @@ def test_run_returns_to_a_store_in_which_servers_have_held_elections(stores, ele
     assert stores.count_steps("first", "second") == [3, None]
 
 
+def test_return_is_repeated_after_a_crash_between_a_claim_and_its_first_entry(tmp_path, monkeypatch):
+    """The elections give the former store a history of its own, which the return ends with a claim."""
+    for write_count in itertools.count():
+        stores = Stores(tmp_path / str(write_count))
+        stores.move("first", "second")
+        stores.add_step("second")
+        hold_elections(stores, "first", 5)
+        with monkeypatch.context() as patch, contextlib.suppress(RuntimeError):
+            fail_after_writes(patch, write_count)
+            stores.move("second", "first")
+            break
+        stores.move("second", "first")
+        assert stores.count_steps("first", "second") == [2, None]
+    assert write_count > 10
+
+
 def test_record_after_the_closing_blocks_neither_a_repeated_move_nor_a_return(stores):
     """A repeated closing leaves one, as does the first leader of a closed log of an earlier format."""
     stores.move("first", "second")

@@ -120,6 +120,15 @@ def has_leader(access: RunAccess) -> bool:
         return connection.run_coroutine(connection.find_remote_call(connection.node)) is not None
 
 
+def decide_last_entry(access: RunAccess) -> None:
+    """Hold an election if no reader can tell whether the last entry is committed, as after a killed claim."""
+    with contextlib.closing(_CommandConnection(access, contextlib.ExitStack(), False)) as connection:
+        if not connection.run_coroutine(connection.node.catch_up()):
+            # A higher claim decides it too.
+            with contextlib.suppress(NotLeaderError):
+                connection.run_coroutine(connection.node.claim_leadership())
+
+
 def open_command_ledger(
     access: RunAccess, resources: contextlib.ExitStack | None = None, *, is_read_only: bool = False
 ) -> Ledger:

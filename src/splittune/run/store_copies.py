@@ -25,7 +25,7 @@ from splittune.errors import (
 from splittune.ledger.client import Ledger
 from splittune.ledger.records import RunState
 from splittune.rpc.access import RunAccess
-from splittune.rpc.commands import open_command_ledger
+from splittune.rpc.commands import decide_last_entry, open_command_ledger
 from splittune.run.log_transfers import (
     copy_deployment,
     has_whole_log,
@@ -159,6 +159,8 @@ def _hand_over_log(
         )
     if moved_to.startswith(_SUPERSEDED_PREFIX):
         return
+    if not is_source_lost:
+        decide_last_entry(dataclasses.replace(access, store=target))
     try:
         _copy_for_move(access, target)
     except LogExistsError:
