@@ -102,6 +102,35 @@ async def test_idle_leader_writes_nothing_and_notices_its_successor():
 
 
 @on_virtual_clock
+async def test_deferred_commits_share_the_idle_check_and_still_notice_a_successor():
+    network = Network(1)
+    leader = await start_leader(network)
+    get_time = asyncio.get_running_loop().time
+
+    async def commit_repeatedly():
+        while True:
+            await leader.commit(is_deferred=True)
+
+    await leader.close()
+    leader = await LogFollower(network.connect()).claim(collection_interval_seconds=None)
+    tasks = [asyncio.create_task(commit_repeatedly()) for _ in range(10)]
+    request_count = count_requests(leader.stores, "list_objects")
+    await asyncio.sleep(100)
+    assert count_requests(leader.stores, "list_objects") - request_count <= 100
+
+    start_time = get_time()
+    leader.submit(b"x")
+    await leader.commit(is_deferred=True)
+    assert get_time() - start_time < 4 * network.round_trip_seconds
+    assert await read_records(network.connect()) == [b"x"]
+
+    await LogFollower(network.connect()).claim()
+    for call in (leader.commit(is_deferred=True), *tasks, leader.commit(is_deferred=True)):
+        with pytest.raises(NotLeaderError):
+            await call
+
+
+@on_virtual_clock
 async def test_cancelled_commit_survives_an_outage():
     network = Network(1)
     leader = await start_leader(network)

@@ -56,7 +56,9 @@ class _Batch:
     size_bytes: int = 0
     is_publication: bool = False
     ends_at_snapshot: bool = False
-    done: asyncio.Future[None] = dataclasses.field(default_factory=asyncio.Future)
+    is_committed: bool = False
+    has_ended: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+    """Also set when the leader stops."""
     snapshot_chain: Chain | None = None
     snapshot_replay_size_bytes: int = 0
 
@@ -73,6 +75,7 @@ class LogLeader(ChainReader):
         self._head = head
         self._batches = collections.deque([_Batch()])
         """Those whose commit has not begun. The last one takes new records."""
+        self._running_batch = _Batch()
         self._has_work = asyncio.Event()
         self._submitted_live_blobs = set(chain.live_blobs)
         self._submitted_blob_floor_index = head.entry.blob_floor_index
@@ -84,6 +87,7 @@ class LogLeader(ChainReader):
         self._confirmable_boot_ids: dict[Member, str] = {}
         self._collector = GarbageCollector(self)
         self._task = suppress_exception_log(asyncio.create_task(self._run(collection_interval_seconds)))
+        self._task.add_done_callback(self._end_batches)
 
     @property
     def is_snapshot_due(self) -> bool:
@@ -170,13 +174,14 @@ class LogLeader(ChainReader):
         if is_acknowledged:
             self._batches[-1].header_changes["acknowledged_index"] = None
 
-    async def commit(self) -> LogPosition:
+    async def commit(self, *, is_deferred: bool = False) -> LogPosition:
         """Return once all submitted records are committed, and no other leader preceded this call.
 
         It waits through outages, and may be cancelled. After an error, the leader has stopped, and the
-        caller's state may be ahead of the log.
+        caller's state may be ahead of the log. With `is_deferred`, the call itself causes no request: if
+        no record is submitted, it waits for another call's or the periodic check.
         """
-        await self._wait_for_batch(self._batches[-1])
+        await self._wait_for_batch(self._batches[-1], is_deferred=is_deferred)
         return self.position
 
     async def publish(self) -> None:
@@ -211,11 +216,17 @@ class LogLeader(ChainReader):
         self._task.cancel()
         await asyncio.wait([self._task])
 
-    async def _wait_for_batch(self, batch: _Batch) -> None:
-        self._has_work.set()
-        await asyncio.wait([batch.done, self._task], return_when=asyncio.FIRST_COMPLETED)
-        if not batch.done.done():
+    async def _wait_for_batch(self, batch: _Batch, *, is_deferred: bool = False) -> None:
+        if not is_deferred:
+            self._has_work.set()
+        if not self._task.done():
+            await batch.has_ended.wait()
+        if not batch.is_committed:
             await self.wait_until_stopped()
+
+    def _end_batches(self, _: object) -> None:
+        for batch in (self._running_batch, *self._batches):
+            batch.has_ended.set()
 
     async def _write_snapshot(self, batch: _Batch, parts: Iterable[bytes] | AsyncIterable[bytes]) -> None:
         async with self._snapshot_lock:
@@ -256,12 +267,13 @@ class LogLeader(ChainReader):
                     await self._has_work.wait()
                 finally:
                     timer.cancel()
-            batch = self._batches.popleft()
+            batch = self._running_batch = self._batches.popleft()
             if not self._batches:
                 self._has_work.clear()
                 self._batches.append(_Batch())
             await self._commit_batch(batch)
-            batch.done.set_result(None)
+            batch.is_committed = True
+            batch.has_ended.set()
 
     async def _commit_batch(self, batch: _Batch) -> None:
         if batch.is_publication and self._head.entry.publication_index is None:

@@ -110,11 +110,11 @@ async def commit_object(
         listing = None if is_new else await member.list_objects(LOG_PREFIX, start_after)
         if listing is None or name not in listing.names:
             try:
-                await member.put_object(name, sealed)
+                listing = await member.put_log_object(name, sealed, start_after)
             except StoreUnavailableError as error:
                 # A store with a full disk can still show that it has no higher epoch.
-                write_errors[member] = error
-            listing = await member.list_objects(LOG_PREFIX, start_after)
+                listing, write_errors[member] = None, error
+            listing = listing or await member.list_objects(LOG_PREFIX, start_after)
         _require_highest_epoch(name, _get_highest_epoch(listing))
         if observe_listing:
             await observe_listing(member, listing)

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from splittune.commitlog.format import NAME_PATTERN, find_history_epoch
+from splittune.commitlog.format import LOG_PREFIX, NAME_PATTERN, find_history_epoch
 from splittune.errors import NotLeaderError, ObjectLostError, StoreUnavailableError
 from splittune.futures import suppress_exception_log
 from splittune.objects.interface import Listing, ObjectStore, get_content, is_intact, seal_object
@@ -33,15 +33,24 @@ class Member:
     async def put_object(self, name: str, sealed: bytes) -> None:
         await self.store.put_object(self._prefix + name, sealed)
 
+    async def put_log_object(self, name: str, sealed: bytes, start_after: str) -> Listing | None:
+        """Return a listing of `log/` that follows the write, if that takes no further request."""
+        if put_and_list := getattr(self.store, "put_and_list_objects", None):
+            arguments = self._prefix + LOG_PREFIX, start_after and self._prefix + start_after
+            return self._convert_listing(await put_and_list(self._prefix + name, sealed, *arguments))
+        await self.put_object(name, sealed)
+        return None
+
     async def get_content(self, name: str) -> bytes | None:
         """Return None if the object is missing or damaged."""
         sealed = await self.store.get_object(self._prefix + name)
         return bytes(get_content(sealed)) if sealed and is_intact(self._prefix + name, sealed) else None
 
     async def list_objects(self, prefix: str, start_after: str = "") -> Listing:
-        listing = await self.store.list_objects(
-            self._prefix + prefix, start_after and self._prefix + start_after
-        )
+        arguments = self._prefix + prefix, start_after and self._prefix + start_after
+        return self._convert_listing(await self.store.list_objects(*arguments))
+
+    def _convert_listing(self, listing: Listing) -> Listing:
         names = (name.removeprefix(self._prefix) for name in listing.names)
         if self._hidden_epochs:
             names = (name for name in names if find_history_epoch(name) not in self._hidden_epochs)

@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from typing import Any, NoReturn, TypeVar
 
 from splittune.commitlog import LogFollower, LogLeader, LogPosition, StoreSet, read_blob, read_tip, write_blob
+from splittune.commitlog.leader import IDLE_CHECK_INTERVAL_SECONDS
 from splittune.errors import (
     ConfigurationError,
     LedgerRollbackError,
@@ -22,7 +23,9 @@ from splittune.futures import suppress_exception_log
 from splittune.ledger.operations import Operation, OperationKind
 from splittune.ledger.operations.routing import call_on_state
 from splittune.ledger.paging import archive_excess, run_with_loads
+from splittune.ledger.phone_state import HistoriesNotLoadedError
 from splittune.ledger.records import RunState
+from splittune.ledger.run_state import BlobsNotLoadedError
 from splittune.ledger.state import LedgerState
 from splittune.ledger.writer import StateWriter
 
@@ -143,10 +146,12 @@ class LedgerNode:
         await self.resign()
         await self.stores.close()
 
-    async def call(self, function: Callable[..., Result], *args: Any, run_id: bytes = b"") -> Result:
+    async def call(
+        self, function: Callable[..., Result], *args: Any, run_id: bytes = b"", is_deferred: bool = False
+    ) -> Result:
         """Call `function` on the leader's state, and return or raise only once the log covers the outcome.
 
-        An operation of the kind PEEK returns at once.
+        An operation of the kind PEEK returns at once. `is_deferred` is that of `LogLeader.commit`.
         """
         writer = self._require_writer()
         run = functools.partial(writer.apply, function, *args, run_id=run_id)
@@ -157,16 +162,25 @@ class LedgerNode:
                 await self._commit(writer)
             raise
         if not (isinstance(function, Operation) and function.kind is OperationKind.PEEK):
-            await self._commit(writer)
+            await self._commit(writer, is_deferred=is_deferred)
         return result
 
     async def call_batch(self, calls: Sequence[Call]) -> list[Any]:
         """Do `call` for each of `calls`, and commit once. Return the result or the exception of each."""
         writer = self._require_writer()
-        runs = (functools.partial(writer.apply, item, *args, run_id=run_id) for item, run_id, args in calls)
-        results = await asyncio.gather(
-            *(run_with_loads(self.stores, writer.state, run) for run in runs), return_exceptions=True
-        )
+        results: list[Any] = []
+        loads = {}
+        for index, (operation, run_id, args) in enumerate(calls):
+            run = functools.partial(writer.apply, operation, *args, run_id=run_id)
+            try:
+                results.append(run())
+            except Exception as error:
+                results.append(error)
+                if isinstance(error, HistoriesNotLoadedError | BlobsNotLoadedError):
+                    loads[index] = run_with_loads(self.stores, writer.state, run)
+        load_results = await asyncio.gather(*loads.values(), return_exceptions=True)
+        for index, result in zip(loads, load_results, strict=True):
+            results[index] = result
         await self._commit(writer)
         return results
 
@@ -208,10 +222,11 @@ class LedgerNode:
             raise NotLeaderError("this process does not lead the ledger")
         return self._writer
 
-    async def _commit(self, writer: StateWriter) -> None:
+    async def _commit(self, writer: StateWriter, *, is_deferred: bool = False) -> None:
+        delay_seconds = IDLE_CHECK_INTERVAL_SECONDS if is_deferred else 0.0
         try:
-            async with asyncio.timeout(self._timeout_seconds):
-                await writer.leader.commit()
+            async with asyncio.timeout(self._timeout_seconds and self._timeout_seconds + delay_seconds):
+                await writer.leader.commit(is_deferred=is_deferred)
         except TimeoutError:
             raise StoreUnavailableError(
                 f"the store did not confirm a commit within timeout_seconds={self._timeout_seconds:g}"

@@ -35,6 +35,9 @@ class ObjectStore(Protocol):
 
     Each operation has a timeout, and raises `StoreUnavailableError` if it fails. A
     failed or cancelled operation may still take effect at any later time.
+
+    A store may also have `put_and_list_objects(name, sealed, prefix, start_after)`, which does `put_object`
+    and, after that has succeeded, `list_objects` in one request.
     """
 
     async def put_object(self, name: str, sealed: bytes) -> None:
