@@ -12,13 +12,12 @@ from splittune.aggregator.service import Aggregator
 from splittune.config.store import StoreSettings
 from splittune.config.store_url import get_store_directory
 from splittune.config.training import TrainingSettings
-from splittune.ledger import node, paging
+from splittune.ledger import node, paging, submissions
 from splittune.ledger.client import Ledger
 from splittune.ledger.connection import StandaloneConnection
 from splittune.ledger.creation import add_run, create_run
 from splittune.ledger.opening import open_ledger, open_node
 from splittune.ledger.records import PhoneUpdate, RunState, SavedPhoneUpdate, SavedStep, ShardUpdate, Stream
-from splittune.ledger.submissions import UpdateGroup
 from splittune.protocol.messages import AdminRequest
 from splittune.shard.api.admin_service import apply_admin_action
 from splittune.training.stream_optimizer import StreamOptimizer
@@ -230,7 +229,7 @@ def build_phone_receipt(step_indices=(0,), attempt_id=b"p"):
 
 
 def build_submission(run_constants, shard_id, updates):
-    return UpdateGroup(run_constants, updates).build_submission(shard_id)
+    return submissions.build_submission(run_constants, shard_id, updates)[0]
 
 
 def read_unclaimed_sum(ledger, stream=Stream.SHARD):

@@ -3,9 +3,8 @@
 import dataclasses
 import hashlib
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
-import msgspec
 import numpy as np
 
 from splittune.ledger.blob_formats import encode_optimizer_vectors, encode_version
@@ -111,9 +110,10 @@ class Ledger(LedgerReader):
         batches = [list(range(len(submissions)))]
         while batches:
             indices = batches.pop()
-            outcomes = iter(self._commit_together([submissions[index] for index in indices], commit))
+            outcomes = self._commit_together([submissions[index] for index in indices], commit)
             for index in indices:
-                commit.outcomes[index] = [next(outcomes) for _ in submissions[index].updates]
+                sums = submissions[index].sums
+                commit.outcomes[index] = [next(outcomes[key]) for key in sums for _ in sums[key].updates]
             undecided = [index for index in indices if not any(commit.outcomes[index])]
             if 0 < len(undecided) < len(indices):
                 batches.append(undecided)
@@ -122,22 +122,27 @@ class Ledger(LedgerReader):
                 batches += [undecided[len(undecided) // 2 :], undecided[: len(undecided) // 2]]
         return commit
 
-    def _commit_together(self, submissions: list[Submission], commit: GroupCommit) -> list[Outcome | None]:
+    def _commit_together(
+        self, submissions: list[Submission], commit: GroupCommit
+    ) -> dict[Stream, Iterator[Outcome | None]]:
+        all_sums = [item.sums for item in submissions]
         totals = {
             stream: combine_sums(self.run_constants, stream, sums)
             for stream in Stream
-            if (sums := [item.sums[stream] for item in submissions if stream in item.sums])
+            if (sums := [item[stream] for item in all_sums if stream in item])
         }
         names = self.connection.write_blobs([total.gradient_sum for total in totals.values()])
         stored_sums = {
-            stream: updates.StoredSum(secrets.token_bytes(GROUP_ID_BYTES), name, total.rounding_sketch)
+            stream: updates.StoredSum(
+                secrets.token_bytes(GROUP_ID_BYTES), name, total.rounding_sketch, total.updates
+            )
             for (stream, total), name in zip(totals.items(), names, strict=True)
         }
-        keys = list(map(_remove_sums, submissions))
-        is_saved, decisions = self.call(updates.commit_updates, keys, stored_sums)
-        if is_saved:
-            commit.groups |= {key: (stored_sums[key].group_id, totals[key].gradient_sum) for key in totals}
-        return [decision.outcome for decision in decisions]
+        shard_ids = ",".join(sorted({item.shard_id for item in submissions}))
+        if (decisions := self.call(updates.commit_updates, shard_ids, stored_sums)) is not None:
+            return {stream: (item.outcome for item in items) for stream, items in decisions.items()}
+        commit.groups |= {key: (stored_sums[key].group_id, totals[key].gradient_sum) for key in totals}
+        return {key: iter(updates.build_receipts(key, total.updates)) for key, total in totals.items()}
 
     def commit_round(self, proposal: RoundProposal) -> bool:
         """Return False, changing nothing, if the proposal is out of date or the run is halted."""
@@ -188,13 +193,3 @@ class Ledger(LedgerReader):
         )
         [name] = self.connection.write_blobs([encode_vector(adapters.weights)])
         self.call(evaluation.save_candidate, candidate, name)
-
-
-def _remove_sums(submission: Submission) -> Submission:
-    shard_sum, phone_sum = submission.shard_sum, submission.phone_sum
-    return Submission(
-        submission.run_id,
-        submission.shard_id,
-        shard_sum and msgspec.structs.replace(shard_sum, gradient_sum=b""),
-        phone_sum and msgspec.structs.replace(phone_sum, gradient_sum=b""),
-    )

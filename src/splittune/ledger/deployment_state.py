@@ -54,19 +54,23 @@ class DeploymentState:
         phone_id, is_revoked = self._revocations[index.to_bytes(4)]
         return Revocation(phone_id=phone_id, is_revoked=is_revoked)
 
+    def change_member(self, event: events.MemberChanged) -> None:
+        summary, member = self.summary, event.member
+        previous = self.members.get(event.phone_id) or Member()
+        if member.checkpoint < previous.checkpoint:
+            member = msgspec.structs.replace(member, checkpoint=previous.checkpoint)
+        if (member.is_revoked, member.is_withdrawn) != (previous.is_revoked, previous.is_withdrawn):
+            for counted, sign in ((previous, -1), (member, 1)):
+                summary.withdrawn_count += sign * counted.is_withdrawn
+                summary.revoked_count += sign * (counted.is_revoked and not counted.is_withdrawn)
+        self.members[event.phone_id] = member
+
     def apply_event(self, event: events.DeploymentEvent) -> list[str]:
         """Return the names of the blobs that the event makes obsolete."""
         summary = self.summary
         match event:
-            case events.MemberChanged(phone_id, member):
-                previous = self.members.get(phone_id) or Member()
-                member = msgspec.structs.replace(
-                    member, checkpoint=max(previous.checkpoint, member.checkpoint)
-                )
-                for counted, sign in ((previous, -1), (member, 1)):
-                    summary.withdrawn_count += sign * counted.is_withdrawn
-                    summary.revoked_count += sign * (counted.is_revoked and not counted.is_withdrawn)
-                self.members[phone_id] = member
+            case events.MemberChanged():
+                self.change_member(event)
             case events.TokenAssigned(token_id, phone_id):
                 self.token_owners[token_id] = phone_id
             case events.FilePartSaved(digest, blob_name):

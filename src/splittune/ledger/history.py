@@ -52,12 +52,20 @@ class History(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return _find_record(self.steps, _STEP, _VISIT.pack(batch_id, epoch_index), _INDEX.size) is not None
 
     def find_step(self, step_index: int) -> SavedStep | None:
-        if step_index > self.max_step_index:
-            return None
-        if (fields := _find_record(self.steps, _STEP, _INDEX.pack(~step_index))) is None:
+        if (fields := self._find_step_fields(step_index)) is None:
             return None
         cover = self._find_cover(step_index)
         return _build_step(fields, None if cover is None else cover[1])
+
+    def sum_counts(self, step_indices: Iterable[int]) -> tuple[int, int] | None:
+        """Return the samples and the tokens of these steps, or None if one is not saved."""
+        sample_count = token_count = 0
+        for index in step_indices:
+            if (fields := self._find_step_fields(index)) is None:
+                return None
+            sample_count += fields[-2]
+            token_count += fields[-1]
+        return sample_count, token_count
 
     def list_steps(self, start_index: int = 0, limit: int | None = None) -> list[SavedStep]:
         """Return the first `limit` steps from `start_index` on, in index order."""
@@ -79,6 +87,11 @@ class History(msgspec.Struct, array_like=True, frozen=True, gc=False):
         if stream is Stream.PHONE:
             return None if (cover := self._find_cover(step_index)) is None else cover[2]
         return None if (step := self.find_step(step_index)) is None else step.attempt_id
+
+    def _find_step_fields(self, step_index: int) -> tuple | None:
+        if step_index > self.max_step_index:
+            return None
+        return _find_record(self.steps, _STEP, _INDEX.pack(~step_index))
 
     def _find_cover(self, step_index: int) -> tuple | None:
         if step_index > self.max_covered_index:

@@ -112,7 +112,9 @@ class PhoneState:
 
     def require_histories(self, phone_ids: Iterable[bytes]) -> None:
         """Raise one HistoriesNotLoadedError for all these phones, so that they are loaded concurrently."""
-        if missing_ids := {key for key in phone_ids if key not in self._cache and self.find_segment(key)}:
+        if self.summary.segments and (
+            missing_ids := {key for key in phone_ids if key not in self._cache and self.find_segment(key)}
+        ):
             raise HistoriesNotLoadedError(self, missing_ids)
 
     def get_history(self, phone_id: bytes) -> History:

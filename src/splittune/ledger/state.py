@@ -82,7 +82,7 @@ class LedgerState:
             changes.run_id = run_id
             changes.events.append(events.RunSelected(run_id))
         changes.events.append(event)
-        changes.is_acknowledged |= self._is_acknowledged(event, run_id)
+        changes.is_acknowledged = changes.is_acknowledged or self._is_acknowledged(event, run_id)
         changes.removed_blobs += self._apply_event(event, run_id)
 
     def end_format_5(self) -> None:
@@ -163,6 +163,10 @@ class LedgerState:
 
     def _apply_event(self, event: AnyEvent, run_id: bytes) -> Sequence[str]:
         """Return the names of the blobs that the event makes obsolete."""
+        if isinstance(event, events.MemberChanged):
+            # Each step has one.
+            self.deployment.change_member(event)
+            return ()
         if isinstance(event, events.RunEvent):
             return self.runs[run_id].apply_event(event)
         match event:

@@ -2,33 +2,20 @@
 
 import dataclasses
 import math
-from collections import Counter
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Iterable, Mapping
 
 import msgspec
 import numpy as np
 
 from splittune.errors import RefusalCode
 from splittune.ledger import events
-from splittune.ledger.history import History, pack_phone_update, pack_step
+from splittune.ledger.events import UpdateRow
+from splittune.ledger.history import pack_phone_update, pack_step
 from splittune.ledger.operations.definition import command
 from splittune.ledger.operations.lifecycle import halt_run
-from splittune.ledger.phone_state import Phone
-from splittune.ledger.records import (
-    AnyUpdate,
-    GroupRecord,
-    Outcome,
-    PhoneUpdate,
-    RunState,
-    SavedPhoneUpdate,
-    SavedStep,
-    ShardUpdate,
-    Stream,
-)
+from splittune.ledger.records import GroupRecord, Outcome, RunState, SavedPhoneUpdate, SavedStep, Stream
 from splittune.ledger.run_state import RunLedger
-from splittune.ledger.submissions import Submission, has_valid_fields
-from splittune.ledger.vectors import encode_vector
+from splittune.ledger.submissions import SubmittedUpdate, has_valid_fields
 
 MAX_COUNTED_STALENESS = 30
 """In rounds. A round's learning rate follows its mean staleness, which one very old update must not set."""
@@ -47,6 +34,7 @@ class StoredSum(msgspec.Struct, array_like=True, frozen=True):
     group_id: bytes
     blob_name: str
     rounding_sketch: np.ndarray
+    updates: list[SubmittedUpdate]
 
 
 class Decision(msgspec.Struct, array_like=True, frozen=True):
@@ -69,63 +57,59 @@ def build_decision(outcome: Outcome | None) -> Decision:
     )
 
 
+def build_receipts(stream: Stream, updates: Iterable[SubmittedUpdate]) -> list[Outcome]:
+    rows = [update.row for update in updates]
+    if stream is Stream.PHONE:
+        return [SavedPhoneUpdate(attempt_id=row.attempt_id, step_indices=row.step_indices) for row in rows]
+    return [
+        SavedStep(
+            step_index=row.step_indices[0],
+            attempt_id=row.attempt_id,
+            batch_id=row.batch_id,
+            epoch_index=row.epoch_index,
+            sample_count=row.sample_count,
+            token_count=row.token_count,
+        )
+        for row in rows
+    ]
+
+
 @command
 def commit_updates(
-    state: RunLedger, submissions: Sequence[Submission], sums: Mapping[Stream, StoredSum]
-) -> tuple[bool, list[Decision]]:
-    """Save all updates or none, because a sum cannot be taken apart. Return whether they are saved.
+    state: RunLedger, shard_ids: str, sums: Mapping[Stream, StoredSum]
+) -> dict[Stream, list[Decision]] | None:
+    """Save all updates and return None, or save none, because a sum cannot be taken apart.
 
-    If they are not, a new update has no outcome, and neither has one whose outcome depends on a new one.
-    The submissions' own `gradient_sum` is not read.
+    Then a new update has no outcome, and neither has one whose outcome depends on a new one.
     """
-    updates = [(item.shard_id, update) for item in submissions for update in item.updates]
-    trial = _Trial(state, {update.phone_id for _, update in updates})
+    trial = _Trial(state, {update.row.phone_id for total in sums.values() for update in total.updates})
     if state.run.lifecycle.state in (RunState.OPEN, RunState.PAUSED):
-        for _, update in updates:
-            if reason := trial.find_contradiction(update):
-                halt_run(state, f"phone {update.phone_id.hex()} {reason}")
-    decisions, independent_decisions = [], []
-    for shard_id, update in updates:
-        decisions.append(trial.decide_update(update, shard_id))
-        exceeds_cool_down = decisions[-1].refusal is RefusalCode.RUN_PAUSED and trial.added_token_counts
-        is_dependent = exceeds_cool_down or update.phone_id in trial.changed_phone_ids
-        independent_decisions.append(Decision() if is_dependent else decisions[-1])
-    if trial.accepted_count < len(updates):
-        is_refused = any(decision.refusal is RefusalCode.RUN_PAUSED for decision in independent_decisions)
+        for stream, total in sums.items():
+            for update in total.updates:
+                if reason := trial.find_contradiction(stream, update):
+                    halt_run(state, f"phone {update.row.phone_id.hex()} {reason}")
+    outcomes = {key: trial.decide_updates(key, total.updates) for key, total in sums.items()}
+    if any(len(trial.rows[stream]) < len(total.updates) for stream, total in sums.items()):
+        is_refused = any(RefusalCode.RUN_PAUSED in items for items in outcomes.values())
         if is_refused and state.run.lifecycle.state is RunState.OPEN:
             state.change_lifecycle(is_cool_down_complete=True)
-        return False, independent_decisions
+        return {stream: list(map(build_decision, items)) for stream, items in outcomes.items()}
     state.require_essential_objects()
     state.add_blobs(*(total.blob_name for total in sums.values()))
     for stream, total in sums.items():
-        _save_group(state, stream, submissions, total, trial.histories)
-    return True, decisions
+        _save_group(state, stream, shard_ids, total, trial.rows[stream])
+    return None
 
 
 def _save_group(
-    state: RunLedger,
-    stream: Stream,
-    submissions: Sequence[Submission],
-    total: StoredSum,
-    histories: Mapping[bytes, History],
+    state: RunLedger, stream: Stream, shard_ids: str, total: StoredSum, rows: list[UpdateRow]
 ) -> None:
-    parts = [(item.shard_id, part) for item in submissions if (part := item.sums.get(stream))]
-    rows = [
-        _build_row(update, sketch, shard_id, histories[update.phone_id])
-        for shard_id, part in parts
-        for update, sketch in zip(part.updates, part.sketches, strict=True)
-    ]
-    losses = [
-        (update.loss_sum, update.token_count)
-        for _, part in parts
-        for update in part.updates
-        if isinstance(update, ShardUpdate) and update.loss_sum is not None
-    ]
+    losses = [(item.loss_sum, item.row.token_count) for item in total.updates if item.loss_sum is not None]
     min_number = state.run.streams[stream].version_number - MAX_COUNTED_STALENESS
     group = GroupRecord(
         stream=stream,
         group_id=total.group_id,
-        shard_id=",".join(sorted({item.shard_id for item in submissions})),
+        shard_id=shard_ids,
         update_count=len(rows),
         sample_count=sum(row.sample_count for row in rows),
         token_count=sum(row.token_count for row in rows),
@@ -137,158 +121,140 @@ def _save_group(
     )
     state.record_event(events.GroupSaved(group, total.blob_name))
     state.record_event(events.UpdatesSaved(stream, total.group_id, rows))
-    for update in (update for _, part in parts for update in part.updates):
-        if isinstance(update, ShardUpdate) and update.checkpoint:
-            member = msgspec.structs.replace(
-                state.ledger.deployment.members[update.phone_id], checkpoint=update.checkpoint
-            )
-            state.record_event(events.MemberChanged(update.phone_id, member))
-
-
-def _build_row(update: AnyUpdate, sketch: np.ndarray, shard_id: str, history: History) -> events.UpdateRow:
-    step_fields: tuple[Any, ...] = ()
-    if isinstance(update, ShardUpdate):
-        sample_count, step_fields = update.sample_count, (update.batch_id, update.epoch_index, shard_id)
-    else:
-        sample_count = sum(
-            step.sample_count for step in filter(None, map(history.find_step, update.step_indices))
-        )
-    return events.UpdateRow(
-        update.phone_id,
-        tuple(sorted(update.step_indices)),
-        update.attempt_id,
-        sample_count,
-        update.token_count,
-        update.version_number,
-        float(update.weight),
-        encode_vector(sketch),
-        *step_fields,
-    )
+    members = state.ledger.deployment.members
+    for update in total.updates:
+        if update.checkpoint:
+            member = msgspec.structs.replace(members[update.row.phone_id], checkpoint=update.checkpoint)
+            state.record_event(events.MemberChanged(update.row.phone_id, member))
 
 
 class _Trial:
-    """Decides about updates in order, as if the new ones were saved. It does not change the state."""
+    """Decides about updates in order, as if the new ones were saved. It does not change the state.
+
+    A decision is the row of a new update, the receipt of a duplicate's original, or a refusal.
+    """
 
     def __init__(self, state: RunLedger, phone_ids: set[bytes]) -> None:
-        state.phones.require_histories(phone_ids)
+        phones = state.phones
+        phones.require_histories(phone_ids)
+        self.rows: dict[Stream, list[UpdateRow]] = {stream: [] for stream in Stream}
+        """Of the new updates."""
         self._state = state
         self._header = state.run.header
         self._progress = state.progress
-        self._phones = {key: state.phones.phones.get(key) for key in phone_ids}
-        self._added_updates: set[tuple[Stream, bytes]] = set()
-        self.histories = {key: state.phones.get_history(key) for key in phone_ids}
-        self.added_token_counts = Counter[bytes]()
-        self.changed_phone_ids: set[bytes] = set()
-        self.accepted_count = 0
+        self._version_numbers = state.version_numbers
+        self._phones = {key: phones.phones.get(key) for key in phone_ids}
+        self._histories = {key: phones.get_history(key) for key in phone_ids}
+        self._added_token_counts: dict[Stream, dict[bytes, int]] = {stream: {} for stream in Stream}
+        """By phone ID."""
 
-    def find_contradiction(self, update: AnyUpdate) -> str | None:
+    def find_contradiction(self, stream: Stream, update: SubmittedUpdate) -> str | None:
         """Describe what the update proves that the store has lost, if anything."""
-        phone = self._phones[update.phone_id] or Phone()
-        receipt = update.held_receipt if isinstance(update, ShardUpdate) else None
-        if receipt and not phone.is_last_receipt(Stream.SHARD, receipt):
-            attempt_id = self.histories[update.phone_id].find_attempt_id(Stream.SHARD, receipt.step_index)
-            if attempt_id != receipt.attempt_id:
-                return f"holds a receipt for step {receipt.step_index} that the store does not have"
-        latest_number = self._state.run.streams[update.stream].version_number
-        if update.version_number > latest_number:
+        row, receipt = update.row, update.held_receipt
+        phone = self._phones[row.phone_id]
+        if receipt and not (phone and phone.last_step == receipt):
+            step_index, attempt_id = receipt
+            if self._histories[row.phone_id].find_attempt_id(Stream.SHARD, step_index) != attempt_id:
+                return f"holds a receipt for step {step_index} that the store does not have"
+        if row.version_number > self._version_numbers[stream]:
             return (
-                f"trained on {update.stream} version {update.version_number}, "
-                f"but the store ends at version {latest_number}"
+                f"trained on {stream} version {row.version_number}, "
+                f"but the store ends at version {self._version_numbers[stream]}"
             )
         return None
 
-    def decide_update(self, update: AnyUpdate, shard_id: str) -> Decision:
-        """Return the update's receipt, that of its original if it is a duplicate, or a refusal."""
-        if not has_valid_fields(update):
-            return Decision(refusal=RefusalCode.MALFORMED)
-        if isinstance(update, ShardUpdate):
-            return build_decision(self._decide_step(update, shard_id))
-        return build_decision(self._decide_phone_update(update))
+    def decide_updates(self, stream: Stream, updates: list[SubmittedUpdate]) -> list[Outcome | None]:
+        """Return the outcome of each update, or None if it is new or depends on a new one."""
+        decide = self._decide_step if stream is Stream.SHARD else self._decide_phone_update
+        rows, added_counts = self.rows[stream], self._added_token_counts
+        outcomes: list[Outcome | None] = []
+        for update in updates:
+            phone_id = update.row.phone_id
+            decision = decide(update) if has_valid_fields(stream, update) else RefusalCode.MALFORMED
+            if isinstance(decision, UpdateRow):
+                rows.append(decision)
+                added_counts[stream][phone_id] = added_counts[stream].get(phone_id, 0) + decision.token_count
+                outcomes.append(None)
+            else:
+                exceeds_cool_down = decision is RefusalCode.RUN_PAUSED and self.rows[Stream.SHARD]
+                is_dependent = exceeds_cool_down or any(phone_id in item for item in added_counts.values())
+                outcomes.append(None if is_dependent else decision)
+        return outcomes
 
-    def _decide_step(self, update: ShardUpdate, shard_id: str) -> SavedStep | RefusalCode:
-        history = self.histories[update.phone_id]
-        original = history.find_step(update.step_index)
-        if original and (original.batch_id, original.epoch_index) == (update.batch_id, update.epoch_index):
+    def _decide_step(self, update: SubmittedUpdate) -> UpdateRow | SavedStep | RefusalCode:
+        row = update.row
+        history = self._histories[row.phone_id]
+        original = history.find_step(row.step_indices[0])
+        if original and (original.batch_id, original.epoch_index) == (row.batch_id, row.epoch_index):
             return original
-        if refusal := self._find_refusal(update):
+        if refusal := self._find_refusal(Stream.SHARD, row):
             return refusal
-        if original or history.has_visit(update.batch_id, update.epoch_index):
+        if original or history.has_visit(row.batch_id, row.epoch_index):
             return RefusalCode.STEP_CONFLICT
-        if update.epoch_index >= self._header.epoch_count:
+        if row.epoch_index >= self._header.epoch_count:
             return RefusalCode.MALFORMED
-        if refusal := self._find_participation_refusal(update):
+        if refusal := self._find_participation_refusal(Stream.SHARD, row):
             return refusal
-        if update.lease_number not in (None, self._state.ledger.lease_numbers.get(shard_id)):
+        if update.lease_number not in (None, self._state.ledger.lease_numbers.get(row.shard_id)):
             return RefusalCode.ATTEMPT_EXPIRED
         if self._progress.cool_down_start_token_count is not None:
-            if self._progress.exceeds_cool_down(update.token_count):
+            if self._progress.exceeds_cool_down(row.token_count):
                 return RefusalCode.RUN_PAUSED
-            token_count = self._progress.acknowledged_token_count + update.token_count
+            token_count = self._progress.acknowledged_token_count + row.token_count
             self._progress = dataclasses.replace(self._progress, acknowledged_token_count=token_count)
-        fields: dict[str, Any] = {
-            "step_index": update.step_index,
-            "attempt_id": update.attempt_id,
-            "batch_id": update.batch_id,
-            "epoch_index": update.epoch_index,
-            "sample_count": update.sample_count,
-            "token_count": update.token_count,
-        }
-        self.added_token_counts[update.phone_id] += update.token_count
-        self._accept_update(update, pack_step(**fields))
-        return SavedStep(**fields)
+        self._histories[row.phone_id] = history + pack_step(
+            row.step_indices[0],
+            row.attempt_id,
+            row.batch_id,
+            row.epoch_index,
+            row.sample_count,
+            row.token_count,
+        )
+        return row
 
-    def _decide_phone_update(self, update: PhoneUpdate) -> SavedPhoneUpdate | RefusalCode:
-        history = self.histories[update.phone_id]
-        indices = tuple(sorted(update.step_indices))
-        steps = list(filter(None, map(history.find_step, indices)))
-        for step in steps:
-            if step.phone_update_index is not None and (
-                original := history.find_phone_update(step.step_index)
-            ):
+    def _decide_phone_update(self, update: SubmittedUpdate) -> UpdateRow | SavedPhoneUpdate | RefusalCode:
+        row = update.row
+        history, indices = self._histories[row.phone_id], row.step_indices
+        for index in indices:
+            if original := history.find_phone_update(index):
                 # A delayed update of an earlier session can cover a step after `join` listed it as uncovered.
                 return original if original.step_indices == indices else RefusalCode.STEP_CONFLICT
-        if refusal := self._find_refusal(update):
+        if refusal := self._find_refusal(Stream.PHONE, row):
             return refusal
-        if len(steps) < len(indices):
+        if (counts := history.sum_counts(indices)) is None:
             return RefusalCode.MALFORMED
+        sample_count, token_count = counts
         # A delayed attempt of an earlier session can save a step with messages that were since deleted.
-        if sum(step.token_count for step in steps) != update.token_count:
+        if token_count != row.token_count:
             return RefusalCode.STEP_CONFLICT
-        if refusal := self._find_participation_refusal(update):
+        if refusal := self._find_participation_refusal(Stream.PHONE, row):
             return refusal
-        self._accept_update(update, pack_phone_update(indices, update.attempt_id))
-        return SavedPhoneUpdate(attempt_id=update.attempt_id, step_indices=indices)
+        self._histories[row.phone_id] = history + pack_phone_update(indices, row.attempt_id)
+        return msgspec.structs.replace(row, sample_count=sample_count)
 
-    def _accept_update(self, update: AnyUpdate, addition: History) -> None:
-        self.histories[update.phone_id] += addition
-        self.accepted_count += 1
-        self.changed_phone_ids.add(update.phone_id)
-        self._added_updates.add((update.stream, update.phone_id))
-
-    def _find_participation_refusal(self, update: AnyUpdate) -> RefusalCode | None:
+    def _find_participation_refusal(self, stream: Stream, row: UpdateRow) -> RefusalCode | None:
         """With differential privacy, a phone's tokens are limited, and a round holds one of its updates."""
-        phone = self._phones[update.phone_id]
-        if self._header.max_phone_token_count is None or phone is None:
+        if self._header.max_phone_token_count is None or (phone := self._phones[row.phone_id]) is None:
             return None
-        is_in_open_round = (update.stream, update.phone_id) in self._added_updates or (
-            update.phone_id in self._state.run.streams[update.stream].unclaimed_phone_ids
+        added_token_count = self._added_token_counts[stream].get(row.phone_id, 0)
+        is_in_open_round = added_token_count or (
+            row.phone_id in self._state.run.streams[stream].unclaimed_phone_ids
         )
         # A phone update covers saved steps once, so the limit on steps also holds in the phone stream.
-        if isinstance(update, PhoneUpdate):
+        if stream is Stream.PHONE:
             return RefusalCode.AGGREGATION_BACKLOG if is_in_open_round else None
-        token_count = phone.token_count + self.added_token_counts[update.phone_id] + update.token_count
-        if token_count > self._header.max_phone_token_count:
+        if phone.token_count + added_token_count + row.token_count > self._header.max_phone_token_count:
             return RefusalCode.RUN_CLOSED
         return RefusalCode.AHEAD_OF_RUN if is_in_open_round else None
 
-    def _find_refusal(self, update: AnyUpdate) -> RefusalCode | None:
-        phone, run_state = self._phones[update.phone_id], self._state.run.lifecycle.state
+    def _find_refusal(self, stream: Stream, row: UpdateRow) -> RefusalCode | None:
+        phone, run_state = self._phones[row.phone_id], self._state.run.lifecycle.state
         # A credential is valid in all runs, so its phone need not be enrolled in this one.
         if phone is None:
             return _STATE_REFUSALS.get(run_state, RefusalCode.UNAUTHORIZED)
         if phone.participant.is_revoked or phone.participant.is_evaluating:
             return RefusalCode.UNAUTHORIZED
         # A pause ends the phones' sessions, and each sends its summed gradient when it leaves.
-        if run_state is RunState.PAUSED and isinstance(update, PhoneUpdate):
+        if run_state is RunState.PAUSED and stream is Stream.PHONE:
             return None
         return _STATE_REFUSALS.get(run_state)
