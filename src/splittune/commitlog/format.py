@@ -6,6 +6,7 @@
     snapshots/EPOCH-INDEX-RANDOM.manifest   written after all parts
     blobs/INDEX-RANDOM                      INDEX is the last log index that its writer knew
     blobs/INDEX-pinnedRANDOM                retains the blobs and snapshots up to INDEX while it exists
+    blobs/INDEX-uploadRANDOM                keeps the floor at INDEX for one pass, during a slow upload
     packs/LAST-FIRST-EPOCH                  the entries with these indices; EPOCH is that of the last
     packs/LAST-FIRST-EPOCH.partial          a second copy of the entries that do not fill a pack yet
     markers/EPOCH                           written before the commit that precedes the first partial pack
@@ -33,6 +34,7 @@ ENTRY_SUFFIX = ".entry"
 MANIFEST_SUFFIX = ".manifest"
 PARTIAL_SUFFIX = ".partial"
 PIN_MARKER = "-pinned"
+UPLOAD_MARKER = "-upload"
 NAME_PATTERN = re.compile(
     r"log/\d{10}-\w{16}-\d{12}\.(claim|entry)"
     r"|snapshots/\d{10}-\w{16}-\d{12}-\w{16}\.(\d{6}|manifest)"
@@ -146,8 +148,8 @@ def create_blob_name(position_index: int) -> str:
     return f"{BLOB_PREFIX}{position_index:012}-{secrets.token_hex(12)}"
 
 
-def create_pin_name(index: int) -> str:
-    return f"{BLOB_PREFIX}{index:012}{PIN_MARKER}{secrets.token_hex(9)}"
+def create_pin_name(index: int, marker: str = PIN_MARKER) -> str:
+    return f"{BLOB_PREFIX}{index:012}{marker}{secrets.token_hex(9)}"
 
 
 def format_pack_name(indices: range, last_epoch: str) -> str:
