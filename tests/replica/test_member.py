@@ -12,7 +12,12 @@ from splittune.errors import StoreUnavailableError
 from splittune.objects.files import ObjectDirectory
 from splittune.objects.interface import seal_object
 from splittune.objects.opening import open_replica_clients
-from splittune.objects.replica_protocol import build_store_url, create_tls_context, derive_password
+from splittune.objects.replica_protocol import (
+    PATH_PREFIX,
+    build_store_url,
+    create_tls_context,
+    derive_password,
+)
 from splittune.replica import member as member_module
 from splittune.replica.disk import MemberDisk
 from splittune.replica.status import read_member_statuses
@@ -61,10 +66,10 @@ def test_pages_join_the_names_on_the_disk_and_in_memory(tmp_path, monkeypatch):
         return page.listing.names + ([] if page.is_last else await list_names(member, page.listing.names[-1]))
 
     async def check_members():
-        writer, restarted = (member_module.Member(MemberDisk(tmp_path, "")) for _ in range(2))
+        writer = member_module.Member(MemberDisk(tmp_path, ""))
         for name in names[::2] + names[1::2]:
             await writer.put_object(name, b"")
-        for member in (writer, restarted):
+        for member in (writer, member_module.Member(MemberDisk(tmp_path, ""))):
             for index, start_after in enumerate(["", *names]):
                 assert await list_names(member, start_after) == names[index:]
 
@@ -114,7 +119,7 @@ def test_connections_need_the_secret_on_both_sides(store):
 
     async def read_status(context):
         async with aiohttp.ClientSession() as session:
-            return (await session.get(f"https://{settings.address}/v1/status", ssl=context)).status
+            return (await session.get(f"https://{settings.address}{PATH_PREFIX}status", ssl=context)).status
 
     assert (
         asyncio.run(read_status(create_tls_context(derive_password(settings.secret), is_server=False))) == 200

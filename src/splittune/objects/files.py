@@ -9,7 +9,7 @@ import os
 import re
 import secrets
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from splittune.files import sync_directory
@@ -19,6 +19,7 @@ _PARTITION_SUFFIX = "+"
 _PARTIAL_DIRECTORY_NAME = ".partial"
 _MAX_PARTIAL_AGE_SECONDS = 600.0
 _RECENT_NAME_COUNT = 256
+_MAX_PASS_COUNT = 4
 _ENTRY_PATTERN = re.compile(r"(.+)(.{3}).{2}\.entry")
 
 
@@ -34,26 +35,25 @@ class ObjectDirectory:
         self.path = path
         self._may_create = create
         self._is_writer = False
-        self._durable_directories: set[Path] = set()
+        self._durable_directories: set[str] = set()
         self._durable_names: set[str] = set()
 
     def get_path(self, name: str) -> Path:
-        if not is_valid_name(name):
-            raise ValueError(f"{name!r} is not a valid object name")
-        *segments, file_name = name.split("/")
-        if match := _ENTRY_PATTERN.fullmatch(file_name):
-            segments += [match[1] + _PARTITION_SUFFIX, match[1] + match[2] + _PARTITION_SUFFIX]
-        return self.path.joinpath(*segments, file_name)
+        return self.path / _format_relative_path(name)
 
     def write_object(self, name: str, content: bytes | bytearray) -> None:
-        """Return once the file, and each directory entry that leads to it, is on the disk."""
-        path, self._is_writer = self.get_path(name), True
+        self.write_objects({name: content})
+
+    def write_objects(self, contents: Mapping[str, bytes | bytearray]) -> None:
+        """Return once the files, and each directory entry that leads to them, are on the disk."""
+        contents_by_path = {f"{self.path}/{_format_relative_path(name)}": contents[name] for name in contents}
+        self._is_writer = True
         try:
-            self._replace_file(path, content)
+            self._replace_files(contents_by_path)
         except FileNotFoundError:
             self._durable_directories.clear()
-            self._replace_file(path, content)
-        self._remember_durable_names([name])
+            self._replace_files(contents_by_path)
+        self._remember_durable_names(contents)
 
     def read_object(self, name: str) -> bytes | None:
         try:
@@ -61,17 +61,21 @@ class ObjectDirectory:
         except FileNotFoundError:
             return None
 
-    def delete_objects(self, names: Iterable[str], required_name: str = "") -> None:
-        paths = list(map(self.get_path, names))
-        with contextlib.suppress(FileNotFoundError), contextlib.ExitStack() as stack:
-            # The descriptor keeps referring to this directory if another one takes its path.
-            stack.callback(os.close, descriptor := os.open(self.path, os.O_RDONLY))
-            if required_name:
-                os.stat(self.get_path(required_name).relative_to(self.path), dir_fd=descriptor)
+    def delete_objects(self, names: Iterable[str], required_name: str = "") -> bool:
+        """Return False, after deleting nothing, if the directory or `required_name` is missing."""
+        paths = list(map(_format_relative_path, names))
+        with contextlib.ExitStack() as stack:
+            try:
+                # The descriptor keeps referring to this directory if another one takes its path.
+                stack.callback(os.close, descriptor := os.open(self.path, os.O_RDONLY))
+                if required_name:
+                    os.stat(_format_relative_path(required_name), dir_fd=descriptor)
+            except FileNotFoundError:
+                return False
             for path in paths:
                 with contextlib.suppress(FileNotFoundError):
-                    os.unlink(path.relative_to(self.path), dir_fd=descriptor)
-        for directory in {path.parent for path in paths}:
+                    os.unlink(path, dir_fd=descriptor)
+        for directory in map(self.path.joinpath, {path.rpartition("/")[0] for path in paths}):
             with contextlib.suppress(FileNotFoundError):
                 sync_directory(directory)
             # `rmdir` fails unless the partition is empty. A concurrent writer creates it again.
@@ -80,6 +84,7 @@ class ObjectDirectory:
                     if partition.name.endswith(_PARTITION_SUFFIX):
                         partition.rmdir()
         self.delete_partial_files(_MAX_PARTIAL_AGE_SECONDS)
+        return True
 
     def delete_partial_files(self, min_age_seconds: float) -> None:
         """Delete what killed writers left. A writer that was only paused starts again."""
@@ -99,25 +104,27 @@ class ObjectDirectory:
             if not directory:
                 yield key
                 continue
-            for child_key, path in self._read_directory(key, directory):
-                if child_key > start_after or (path and start_after.startswith(child_key)):
-                    heapq.heappush(heap, (child_key, path))
+            for child in self._read_directory(key, directory, start_after):
+                heapq.heappush(heap, child)
 
     def list_names(self, prefix: str, start_after: str = "", limit: int | None = None) -> list[str]:
         """Return the lowest `limit` names as if they were read in ascending order, unlike `readdir`.
 
-        With each name, the result has all higher ones that were written before it.
+        With each name, the result has all higher ones that were written before it. That takes a pass that
+        finds no new name, which steady writes to a flat directory prevent. So only a log, whose last
+        partition is small and whose fence needs this order, is read more than `_MAX_PASS_COUNT` times.
         """
         # A reader that is paused between two directories can miss both the deleted and the newer names.
         names = list(itertools.islice(self.iterate_names(prefix, start_after), limit))
         start_after = names[0] if names else start_after
-        while True:
+        for _ in itertools.count() if is_log_prefix(prefix) else range(_MAX_PASS_COUNT - 1):
             known_names = set(names)
             read_names = itertools.islice(self.iterate_names(prefix, start_after), limit)
             names = sorted(known_names.union(read_names))[:limit]
             start_after = next((name for name in names if name not in known_names), "")
             if not start_after:
-                return names
+                break
+        return names
 
     def list_durable_names(self, prefix: str, start_after: str = "") -> list[str]:
         """Like `list_names`, but a power loss cannot undo a write of another process that it shows."""
@@ -159,38 +166,51 @@ class ObjectDirectory:
             self._durable_names.clear()
         self._durable_names.update(names)
 
-    def _read_directory(self, key: str, directory: str) -> Iterator[tuple[str, str]]:
+    def _read_directory(self, key: str, directory: str, start_after: str = "") -> Iterator[tuple[str, str]]:
         """Yield each file's name with "", and the common start of each directory's names with its path."""
         parent_name = key[: key.rfind("/") + 1]
         with contextlib.suppress(FileNotFoundError), os.scandir(directory) as entries:
             for entry in entries:
                 stem = entry.name.removesuffix(_PARTITION_SUFFIX)
-                if not is_valid_name(stem):
-                    continue
-                if entry.is_dir():
-                    yield parent_name + (stem + "/" if stem == entry.name else stem), entry.path
-                else:
-                    yield parent_name + stem, ""
+                if not entry.is_dir():
+                    if parent_name + stem > start_after and is_valid_name(stem):
+                        yield parent_name + stem, ""
+                elif is_valid_name(stem):
+                    child_key = parent_name + (stem + "/" if stem == entry.name else stem)
+                    if child_key > start_after or start_after.startswith(child_key):
+                        yield child_key, entry.path
 
-    def _replace_file(self, path: Path, content: bytes | bytearray) -> None:
-        partial_path = self.path / _PARTIAL_DIRECTORY_NAME / secrets.token_hex(8)
-        self._create_directory(partial_path.parent)
-        self._create_directory(path.parent)
+    def _replace_files(self, contents_by_path: dict[str, bytes | bytearray]) -> None:
+        """Paths are strings and files are descriptors, since `pathlib` and `io` cost more than the kernel."""
+        partial_directory = f"{self.path}/{_PARTIAL_DIRECTORY_NAME}"
+        directories = {path.rpartition("/")[0] for path in contents_by_path}
+        for directory in {partial_directory, *directories} - self._durable_directories:
+            self._create_directory(Path(directory))
+        partial_paths = {path: f"{partial_directory}/{secrets.token_hex(8)}" for path in contents_by_path}
+        descriptors: list[int] = []
         try:
-            with os.fdopen(os.open(partial_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-                self._give_to_owner(file.fileno())
-                file.write(content)
-                file.flush()
-                os.fsync(file.fileno())
-            partial_path.replace(path)
+            for path, content in contents_by_path.items():
+                descriptors.append(os.open(partial_paths[path], os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
+                self._give_to_owner(descriptors[-1])
+                remainder = memoryview(content)
+                while remainder:
+                    remainder = remainder[os.write(descriptors[-1], remainder) :]
+            for descriptor in descriptors:
+                os.fsync(descriptor)
+            for path, partial_path in partial_paths.items():
+                os.replace(partial_path, path)  # noqa: PTH105
+            for directory in directories:
+                sync_directory(Path(directory))
+            if descriptors and hasattr(fcntl, "F_FULLFSYNC"):
+                # On macOS, fsync leaves the data in the drive's cache.
+                fcntl.fcntl(descriptors[-1], fcntl.F_FULLFSYNC)
         except OSError:
-            partial_path.unlink(missing_ok=True)
+            for partial_path in partial_paths.values():
+                Path(partial_path).unlink(missing_ok=True)
             raise
-        sync_directory(path.parent)
-        if hasattr(fcntl, "F_FULLFSYNC"):
-            # On macOS, fsync leaves the data in the drive's cache.
-            with path.open("rb") as written:
-                fcntl.fcntl(written, fcntl.F_FULLFSYNC)
+        finally:
+            for descriptor in descriptors:
+                os.close(descriptor)
 
     def _give_to_owner(self, target: int | Path) -> None:
         """An operator's command may run as root, and the servers must be able to use what it creates."""
@@ -202,7 +222,7 @@ class ObjectDirectory:
 
     def _create_directory(self, directory: Path) -> None:
         """Synchronize the parent of an existing directory too, since its creator may have been killed."""
-        if directory in self._durable_directories:
+        if str(directory) in self._durable_directories:
             return
         if directory == self.path and not self._may_create:
             directory.stat()
@@ -215,4 +235,19 @@ class ObjectDirectory:
             sync_directory(directory.parent)
         if len(self._durable_directories) > 1000:
             self._durable_directories.clear()
-        self._durable_directories.add(directory)
+        self._durable_directories.add(str(directory))
+
+
+def is_log_prefix(prefix: str) -> bool:
+    """Return whether `prefix` is the directory of a log's entries and claims."""
+    return f"/{prefix}".endswith("/log/")
+
+
+def _format_relative_path(name: str) -> str:
+    if not is_valid_name(name):
+        raise ValueError(f"{name!r} is not a valid object name")
+    directory, separator, file_name = name.rpartition("/")
+    if not (match := _ENTRY_PATTERN.fullmatch(file_name)):
+        return name
+    partitions = f"{match[1]}{_PARTITION_SUFFIX}/{match[1]}{match[2]}{_PARTITION_SUFFIX}"
+    return f"{directory}{separator}{partitions}/{file_name}"

@@ -14,14 +14,16 @@ from splittune.objects.interface import Listing
 from splittune.objects.limits import compute_transfer_timeout
 from splittune.objects.replica_protocol import (
     MEMBER_HEADER,
-    PAGE_NAME_COUNT,
     PATH_PREFIX,
+    AddedNames,
     MemberStatus,
     NamePage,
     create_tls_context,
 )
 
 _MAX_SINGLE_WRITE_BYTES = 2**20
+_DELETION_NAME_COUNT = 256
+"""In one request, which must end within the timeout although freeing a large file takes milliseconds."""
 
 
 class ReplicaClient:
@@ -46,8 +48,24 @@ class ReplicaClient:
     async def get_object(self, name: str) -> bytes | None:
         return await self.send_request("GET", f"objects/{name}") or None
 
+    async def get_objects(self, names: Sequence[str]) -> dict[str, bytes]:
+        """Return at least the first of `names`, with b"" for each that has no intact copy."""
+        reply = await self.send_request("POST", "reads", msgspec.msgpack.encode(names))
+        return msgspec.msgpack.decode(reply, type=dict[str, bytes])
+
+    async def put_and_list_objects(
+        self, name: str, sealed: bytes, prefix: str, start_after: str = ""
+    ) -> Listing:
+        """`put_object` and then `list_objects`, in one round trip."""
+        reply = await self.send_request(
+            "PUT", f"objects/{name}", sealed, prefix=prefix, start_after=start_after
+        )
+        return await self._complete_listing(prefix, msgspec.msgpack.decode(reply, type=NamePage))
+
     async def list_objects(self, prefix: str, start_after: str = "") -> Listing:
-        page = await self.list_page(prefix, start_after)
+        return await self._complete_listing(prefix, await self.list_page(prefix, start_after))
+
+    async def _complete_listing(self, prefix: str, page: NamePage) -> Listing:
         listing = page.listing
         while not page.is_last:
             page = await self.list_page(prefix, listing.names[-1])
@@ -60,9 +78,13 @@ class ReplicaClient:
         reply = await self.send_request("GET", "names", prefix=prefix, start_after=start_after)
         return msgspec.msgpack.decode(reply, type=NamePage)
 
+    async def list_added_names(self, cursor: str) -> AddedNames:
+        reply = await self.send_request("GET", "additions", cursor=cursor)
+        return msgspec.msgpack.decode(reply, type=AddedNames)
+
     async def delete_objects(self, names: Sequence[str], required_name: str = "") -> None:
-        for start in range(0, len(names), PAGE_NAME_COUNT):
-            body = msgspec.msgpack.encode(names[start : start + PAGE_NAME_COUNT])
+        for start in range(0, len(names), _DELETION_NAME_COUNT):
+            body = msgspec.msgpack.encode(names[start : start + _DELETION_NAME_COUNT])
             await self.send_request("POST", "deletions", body, required_name=required_name)
 
     async def select_deleted_names(self, names: Sequence[str]) -> list[str]:
@@ -121,6 +143,8 @@ class ReplicaClient:
                 cause = f"it is the same member as {other}; the url must name three different ones"
             elif response.status == 200:
                 return reply
+            elif response.status == 404:
+                cause = "it runs another release of splittune; restart all members with this one"
             else:
                 cause = reply.decode(errors="replace")
         raise StoreUnavailableError(f"cannot use the store member {self.address}: {cause}")

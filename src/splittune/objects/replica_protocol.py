@@ -20,11 +20,11 @@ from splittune.config.replicated_store import MemberAddress
 from splittune.config.store_url import REPLICAS_PREFIX
 from splittune.objects.interface import Listing
 
-PATH_PREFIX = "/v1/"
+PATH_PREFIX = "/v2/"
 MEMBER_HEADER = "Splittune-Member"
 """Each reply names its member, so that a client never counts one as two."""
 PAGE_NAME_COUNT = 5000
-"""The most names in a request, or that one reply reads from the disk."""
+"""The most names in a request, and in a page of a listing apart from a log's newest ones."""
 
 
 class NamePage(msgspec.Struct, frozen=True):
@@ -32,10 +32,22 @@ class NamePage(msgspec.Struct, frozen=True):
     is_last: bool
 
 
+class AddedNames(msgspec.Struct, frozen=True):
+    """The objects that a member has stored since an earlier reply."""
+
+    names: list[str] | None
+    """None if the member does not know the request's cursor, as after a restart."""
+    cursor: str
+    was_complete: bool
+    """Whether it has had every committed object at some time since its start, and has lost none since."""
+
+
 class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
     problems: list[str]
     """Empty if the member is healthy."""
     metrics: dict[str, float]
+    last_entry_names: list[str] = []
+    """For each log, the entry up to which the member is known to have every committed object."""
 
 
 def derive_password(secret: str) -> str:

@@ -1,8 +1,10 @@
 """A member's HTTP interface. TLS has authenticated the client before a request arrives."""
 
 import asyncio
+import contextlib
+import errno
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 
 import msgspec
 from aiohttp import web
@@ -15,7 +17,7 @@ from splittune.objects.limits import (
     is_valid_name,
     is_valid_prefix,
 )
-from splittune.objects.replica_protocol import MEMBER_HEADER, PATH_PREFIX, MemberStatus
+from splittune.objects.replica_protocol import MEMBER_HEADER, PATH_PREFIX, AddedNames, MemberStatus
 from splittune.replica.disk import get_log_prefix
 from splittune.replica.member import Member
 
@@ -25,15 +27,25 @@ MAX_PENDING_BYTES = 512 * 2**20
 """Of the PUTs in progress. A larger object is accepted alone."""
 MAX_SMALL_BODY_BYTES = 2 * 2**20
 """A PUT up to this size, such as a log's entry, never waits for large ones. No other request is larger."""
+MAX_BULK_TRANSFER_COUNT = 24
+"""Reads and writes that use the disk at the same time. Those of a log's entries and claims do not count."""
 BODY_TIMEOUT_SECONDS = 30.0
 _MIN_THREADED_CHECKSUM_BYTES = 2**17
 
 
 class MemberApi:
-    def __init__(self, member: Member, member_name: str, get_status: Callable[[], MemberStatus]) -> None:
+    def __init__(
+        self,
+        member: Member,
+        member_name: str,
+        get_status: Callable[[], MemberStatus],
+        was_complete: Callable[[], bool],
+    ) -> None:
         self._member = member
         self._member_name = member_name
         self._get_status = get_status
+        self._was_complete = was_complete
+        self._free_transfers = asyncio.Semaphore(MAX_BULK_TRANSFER_COUNT)
         self._request_count = 0
         self._pending_bytes = 0
         self.write_times: dict[str, float] = {}
@@ -46,6 +58,8 @@ class MemberApi:
                 web.put(PATH_PREFIX + "objects/{name:.+}", self._put_object),
                 web.get(PATH_PREFIX + "objects/{name:.+}", self._get_object),
                 web.get(PATH_PREFIX + "names", self._list_names),
+                web.get(PATH_PREFIX + "additions", self._list_added_names),
+                web.post(PATH_PREFIX + "reads", self._get_objects),
                 web.post(PATH_PREFIX + "deletions", self._delete_objects),
                 web.post(PATH_PREFIX + "tombstones", self._select_deleted_names),
                 web.delete(PATH_PREFIX + "tombstones", self._clear_tombstones),
@@ -61,6 +75,8 @@ class MemberApi:
             if self._request_count > MAX_REQUEST_COUNT:
                 raise web.HTTPServiceUnavailable(text=f"it has {MAX_REQUEST_COUNT} requests in progress")
             response = await handler(request)
+        except web.HTTPNotFound:
+            response = web.Response(status=404, text="it runs another release of splittune")
         except web.HTTPException as error:
             response = web.Response(status=error.status, text=error.text)
         except OSError as error:
@@ -70,7 +86,16 @@ class MemberApi:
         response.headers[MEMBER_HEADER] = self._member_name
         return response
 
+    @contextlib.asynccontextmanager
+    async def _wait_for_disk(self, request: web.Request, name: str = "") -> AsyncIterator[None]:
+        """A log's object never waits for others. A request whose client has gone meanwhile is dropped."""
+        async with contextlib.nullcontext() if get_log_prefix(name) else self._free_transfers:
+            if request.transport is None:
+                raise OSError(errno.ECONNRESET, "the client has closed the connection")
+            yield
+
     async def _put_object(self, request: web.Request) -> web.Response:
+        """With a `prefix`, the reply is the listing that follows the write."""
         name, byte_count = require_name(request.match_info["name"]), request.content_length
         if byte_count is None or byte_count > MAX_OBJECT_BYTES:
             raise web.HTTPBadRequest(text=f"Content-Length is {byte_count}; the limit is {MAX_OBJECT_BYTES}")
@@ -81,14 +106,25 @@ class MemberApi:
         try:
             async with asyncio.timeout(compute_transfer_timeout(BODY_TIMEOUT_SECONDS, byte_count)):
                 sealed = await request.content.read()
-            if not await self._has_correct_checksum(name, sealed):
-                raise web.HTTPBadRequest(text=f"the checksum of {name} is incorrect")
-            await self._member.put_object(name, sealed)
+            await self._write_object(request, name, sealed)
         finally:
             self._pending_bytes -= is_large * byte_count
         if prefix := get_log_prefix(name):
             self.write_times[prefix] = time.monotonic()
-        return web.Response()
+        return await self._list_names(request) if "prefix" in request.query else web.Response()
+
+    async def _write_object(self, request: web.Request, name: str, sealed: bytes) -> None:
+        pending_names = self._member.pending_names
+        pending_names[name] += 1
+        try:
+            async with self._wait_for_disk(request, name):
+                if not await self._has_correct_checksum(name, sealed):
+                    raise web.HTTPBadRequest(text=f"the checksum of {name} is incorrect")
+                await self._member.put_object(name, sealed)
+        finally:
+            pending_names[name] -= 1
+            if not pending_names[name]:
+                del pending_names[name]
 
     async def _has_correct_checksum(self, name: str, sealed: bytes) -> bool:
         if len(sealed) < _MIN_THREADED_CHECKSUM_BYTES:
@@ -97,7 +133,18 @@ class MemberApi:
 
     async def _get_object(self, request: web.Request) -> web.Response:
         """An empty body stands for no object, since each object has a checksum."""
-        return web.Response(body=await self._member.get_object(require_name(request.match_info["name"])))
+        name = require_name(request.match_info["name"])
+        async with self._wait_for_disk(request, name):
+            return web.Response(body=await self._member.get_object(name))
+
+    async def _get_objects(self, request: web.Request) -> web.Response:
+        names = await read_names(request)
+        async with self._wait_for_disk(request):
+            return web.Response(body=msgspec.msgpack.encode(await self._member.get_objects(names)))
+
+    async def _list_added_names(self, request: web.Request) -> web.Response:
+        names, cursor = self._member.disk.objects.list_added_names(request.query.get("cursor", ""))
+        return web.Response(body=msgspec.msgpack.encode(AddedNames(names, cursor, self._was_complete())))
 
     async def _list_names(self, request: web.Request) -> web.Response:
         page = await self._member.list_page(get_prefix(request), request.query.get("start_after", ""))
@@ -105,9 +152,9 @@ class MemberApi:
 
     async def _delete_objects(self, request: web.Request) -> web.Response:
         required_name = request.query.get("required_name", "")
-        await self._member.delete_objects(
-            await read_names(request), required_name and require_name(required_name)
-        )
+        names = await read_names(request)
+        async with self._wait_for_disk(request):
+            await self._member.delete_objects(names, required_name and require_name(required_name))
         return web.Response()
 
     async def _select_deleted_names(self, request: web.Request) -> web.Response:

@@ -6,13 +6,14 @@ import hashlib
 import os
 import shutil
 import threading
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from splittune.errors import ConfigurationError
 from splittune.files import replace_file
-from splittune.objects.files import ObjectDirectory
+from splittune.objects.files import is_log_prefix
 from splittune.objects.interface import is_intact, seal_object
+from splittune.replica.index import IndexedDirectory
 
 RESERVE_BYTES = 32 * 2**20
 """Enough for the claims and the entries after which a leader deletes garbage."""
@@ -24,12 +25,13 @@ RESERVE_FILE_NAME = "reserve"
 OBJECTS_DIRECTORY_NAME = "objects"
 
 _IDENTITY_NAME = "identity"
+_FULL_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT)
 
 
 def get_log_prefix(name: str) -> str | None:
     """Return the directory of `name` if it is that of a log's entries and claims."""
     prefix = name[: name.rfind("/") + 1]
-    return prefix if f"/{prefix}".endswith("/log/") else None
+    return prefix if is_log_prefix(prefix) else None
 
 
 def is_damage(error: OSError) -> bool:
@@ -40,7 +42,7 @@ def is_damage(error: OSError) -> bool:
 class MemberDisk:
     def __init__(self, directory: Path, password: str) -> None:
         self.directory = directory
-        self.objects = ObjectDirectory(directory / OBJECTS_DIRECTORY_NAME, create=True)
+        self.objects = IndexedDirectory(directory / OBJECTS_DIRECTORY_NAME)
         self._reserve_path = directory / RESERVE_FILE_NAME
         self._identity = seal_object(_IDENTITY_NAME, hashlib.sha256(f"identity {password}".encode()).digest())
         self._reserve_lock = threading.Lock()
@@ -56,12 +58,24 @@ class MemberDisk:
         try:
             self.objects.write_object(name, sealed)
         except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            if error.errno not in _FULL_ERROR_NUMBERS:
                 raise
             min_bytes = 0 if name.endswith(".claim") else CLAIM_RESERVE_BYTES
             if not self._release_reserve(len(sealed) + RELEASE_BYTES, min_bytes):
                 raise
             self.objects.write_object(name, sealed)
+
+    def write_objects(self, objects: Mapping[str, bytes]) -> None:
+        """Share the directories' fsyncs, unless some of the objects may need the reserve."""
+        try:
+            if self.has_reserve:
+                self.objects.write_objects(objects)
+                return
+        except OSError as error:
+            if error.errno not in _FULL_ERROR_NUMBERS:
+                raise
+        for name, sealed in objects.items():
+            self.write_object(name, sealed)
 
     def _release_reserve(self, byte_count: int, min_bytes: int) -> bool:
         """Shrink the reserve, but not below `min_bytes`. Return whether that freed any space."""
@@ -91,23 +105,27 @@ class MemberDisk:
         except OSError:
             return False
 
-    def find_damaged_names(self, names: Sequence[str]) -> list[str]:
-        damaged_names = []
+    def read_objects(
+        self, names: Sequence[str], max_bytes: int, *, bypasses_cache: bool = False
+    ) -> dict[str, bytes | None]:
+        """Read the first of `names`, until they exceed `max_bytes`. b"" is missing, and None is damaged."""
+        objects: dict[str, bytes | None] = {}
         for name in names:
             try:
-                # Otherwise the page cache would hide damage on the disk.
-                if hasattr(os, "posix_fadvise"):
+                if bypasses_cache and hasattr(os, "posix_fadvise"):
                     with (
                         contextlib.suppress(FileNotFoundError),
-                        self.objects.get_path(name).open("rb") as file,
+                        self.objects.get_path(name).open("rb", buffering=0) as file,
                     ):
                         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                self.read_intact_object(name)
+                objects[name] = self.read_intact_object(name) or b""
             except OSError as error:
                 if not is_damage(error):
                     raise
-                damaged_names.append(name)
-        return damaged_names
+                objects[name] = None
+            if (max_bytes := max_bytes - len(objects[name] or b"")) < 0:
+                break
+        return objects
 
     def require_own_store(self) -> None:
         """Raise if the disk belongs to a store with another secret, whose objects must not spread."""

@@ -10,8 +10,8 @@ import bisect
 import dataclasses
 import logging
 import secrets
-from collections import OrderedDict
-from collections.abc import Callable, Sequence
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
@@ -24,7 +24,10 @@ logger = logging.getLogger(__name__)
 TAIL_NAME_COUNT = 1024
 MAX_TOMBSTONE_COUNT = 100_000
 """An object that returns after its tombstone was dropped is deleted again by the leader."""
-THREAD_COUNT = 32
+THREAD_COUNT = 48
+"""More than the API's bulk transfers and the repair can occupy, so that a log's request always finds one."""
+MAX_BATCH_BYTES = 4 * 2**20
+"""One read of several objects ends with the object that exceeds this size."""
 
 Result = TypeVar("Result")
 
@@ -57,6 +60,8 @@ class Member:
         self.boot_id = secrets.token_hex(8)
         self.damaged_names: set[str] = set()
         self.tombstones: OrderedDict[str, None] = OrderedDict()
+        self.pending_names = Counter[str]()
+        """Objects that have arrived and await the disk, so that the repair need not copy them."""
         self._tails: dict[str, _LogTail] = {}
         self._executor = ThreadPoolExecutor(THREAD_COUNT, "disk")
 
@@ -68,6 +73,13 @@ class Member:
         if tail:
             tail.add_name(name)
 
+    async def put_objects(self, objects: Mapping[str, bytes]) -> None:
+        tails = {name: await self._load_tail(prefix) for name in objects if (prefix := get_log_prefix(name))}
+        await self.run_in_thread(self.disk.write_objects, objects)
+        self.damaged_names.difference_update(objects)
+        for name, tail in tails.items():
+            tail.add_name(name)
+
     async def get_object(self, name: str) -> bytes | None:
         try:
             return await self.run_in_thread(self.disk.read_intact_object, name)
@@ -77,15 +89,24 @@ class Member:
             self.mark_damaged([name])
             return None
 
+    async def get_objects(self, names: Sequence[str], *, bypasses_cache: bool = False) -> dict[str, bytes]:
+        """Return at least the first of `names`, with b"" for each that has no intact copy."""
+        objects = await self.run_in_thread(
+            lambda: self.disk.read_objects(names, MAX_BATCH_BYTES, bypasses_cache=bypasses_cache)
+        )
+        self.mark_damaged([name for name, sealed in objects.items() if sealed is None])
+        return {name: sealed or b"" for name, sealed in objects.items()}
+
     async def list_page(self, prefix: str, start_after: str) -> NamePage:
+        """Only a log's first listing reads the disk."""
         if get_log_prefix(prefix) is None:
-            names = await self.run_in_thread(self._read_names, prefix, start_after)
+            names = self._read_names(prefix, start_after)
             return NamePage(Listing(names, self.boot_id, False), len(names) < PAGE_NAME_COUNT)
         tail = await self._load_tail(prefix)
         floor, is_confirmed = tail.floor, tail.is_confirmed
         names = tail.names[bisect.bisect_right(tail.names, start_after) :]
         if start_after < floor:
-            stored_names = await self.run_in_thread(self._read_names, prefix, start_after)
+            stored_names = self._read_names(prefix, start_after)
             older_names = stored_names[: bisect.bisect_right(stored_names, floor)]
             if len(older_names) == PAGE_NAME_COUNT:
                 return NamePage(Listing(older_names, self.boot_id, is_confirmed), False)

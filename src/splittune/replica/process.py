@@ -5,6 +5,7 @@ import contextlib
 import logging
 import shutil
 import signal
+import sys
 import time
 from collections.abc import Callable
 
@@ -28,7 +29,8 @@ from splittune.replica.api import MemberApi
 from splittune.replica.cache_api import CacheApi
 from splittune.replica.disk import MemberDisk
 from splittune.replica.member import Member
-from splittune.replica.repair import Repairer
+from splittune.replica.repair import MAX_LAG_SECONDS, Repairer
+from splittune.replica.scrub import Scrubber
 
 logger = logging.getLogger(__name__)
 
@@ -37,8 +39,8 @@ PROBE_INTERVAL_SECONDS = 1.0
 STALL_SECONDS = 10.0
 """A member whose disk completes no write for this long reports it."""
 ACTIVE_LOG_SECONDS = 3.0
-MAX_IN_FLIGHT_COUNT = 64
-"""Under load, a healthy member always lacks a few objects that are still on their way to it."""
+SWITCH_INTERVAL_SECONDS = 0.0005
+"""A write takes the GIL about ten times, and waits this long for it each time while a thread scans."""
 
 
 def run_member(
@@ -46,6 +48,7 @@ def run_member(
 ) -> None:
     """Serve until SIGTERM or SIGINT. Before that, `export_old_data` converts what an earlier release left."""
     raise_open_file_limit()
+    sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
     with lock_directory(settings.directory):
         disk = MemberDisk(settings.directory, derive_password(settings.secret))
         disk.require_own_store()
@@ -61,7 +64,10 @@ class _MemberProcess:
         self._member = Member(self._disk)
         self._peers = create_replica_clients(settings.peers, self._password, settings.peer_timeout_seconds)
         self._repairer = Repairer(self._member, self._peers)
-        self._api = MemberApi(self._member, str(settings.address), lambda: self._status)
+        self._api = MemberApi(
+            self._member, str(settings.address), self._update_status, lambda: self._repairer.was_complete
+        )
+        self._scrubber = Scrubber(self._member, self._repairer)
         self._cache_api = CacheApi(disk.directory)
         self._api.application.add_routes(self._cache_api.list_routes())
         self._disk_error = ""
@@ -69,6 +75,8 @@ class _MemberProcess:
         self._probe_time = time.monotonic()
         self._status = MemberStatus(problems=["it is starting"], metrics={})
         """Replaced as a whole, since the threads of the metrics server read it."""
+        self._healthy_until_time = 0.0
+        """Those threads may answer before the event loop runs again after a pause."""
 
     async def serve(self) -> None:
         settings, stop = self._settings, asyncio.Event()
@@ -100,13 +108,15 @@ class _MemberProcess:
                     settings.metrics_address,
                     "store",
                     lambda: self._status.metrics,
-                    lambda: not self._status.problems,
+                    lambda: time.monotonic() < self._healthy_until_time,
                 )
             )
             logger.info("store member %s is serving %s", settings.address, settings.directory)
             loops = (
                 stop.wait(),
                 self._repairer.repair_forever(),
+                self._scrubber.scan_forever(),
+                self._scrubber.scrub_forever(),
                 self._probe_forever(),
                 self._report_forever(),
             )
@@ -126,7 +136,7 @@ class _MemberProcess:
 
     async def _report_forever(self) -> None:
         while True:
-            self._status = self._build_status()
+            self._update_status()
             await asyncio.sleep(0.1)
 
     def _probe_disk(self) -> None:
@@ -146,11 +156,12 @@ class _MemberProcess:
             self._disk_error = f"its disk accepts no write: {error.strerror}"
         self._probe_time = time.monotonic()
 
-    def _build_status(self) -> MemberStatus:
+    def _update_status(self) -> MemberStatus:
         repairer, now = self._repairer, time.monotonic()
         is_stalled = now - self._probe_time > STALL_SECONDS
         damaged_count = len(self._member.damaged_names - repairer.lost_names)
-        missing_count = max(repairer.missing_counts.values())
+        missing_count, checkpoint = repairer.count_missing_objects(), repairer.find_checkpoint()
+        is_behind = now > checkpoint.time + MAX_LAG_SECONDS or repairer.has_overdue_objects()
         has_unconfirmed_log = any(
             now - write_time < ACTIVE_LOG_SECONDS and not self._member.is_confirmed(prefix)
             for prefix, write_time in self._api.write_times.items()
@@ -160,7 +171,10 @@ class _MemberProcess:
             self._disk_error: bool(self._disk_error),
             f"its disk has not responded for {STALL_SECONDS:g} s": is_stalled,
             f"it is repairing {damaged_count} damaged objects": damaged_count > 0,
-            f"it is copying {missing_count} missing objects": missing_count > MAX_IN_FLIGHT_COUNT,
+            f"it is copying {missing_count} missing objects": is_behind and missing_count > 0,
+            f"it has not compared its objects with a complete peer for {MAX_LAG_SECONDS:g} s": (
+                is_behind and reachable_count > 0 and not missing_count
+            ),
             "it awaits a leader's confirmation": has_unconfirmed_log,
             f"it has compared its objects with no peer ({'; '.join(repairer.peer_errors.values())})": (
                 not reachable_count
@@ -176,7 +190,13 @@ class _MemberProcess:
             "damaged_objects": damaged_count,
             "lost_objects": len(repairer.lost_names & self._member.damaged_names),
             "repaired_objects_total": repairer.copied_count,
-            "scrubs_total": repairer.scrub_count,
+            "scrubs_total": self._scrubber.scrub_count,
             **self._disk_metrics,
         }
-        return MemberStatus(problems=problems, metrics={name: float(metrics[name]) for name in metrics})
+        self._healthy_until_time = 0.0 if problems else checkpoint.time + MAX_LAG_SECONDS
+        self._status = MemberStatus(
+            problems=problems,
+            metrics={name: float(metrics[name]) for name in metrics},
+            last_entry_names=sorted(checkpoint.entry_names.values()),
+        )
+        return self._status

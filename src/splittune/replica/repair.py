@@ -1,163 +1,285 @@
-"""Keeps a member's disk complete and intact, with no operator.
+"""Keeps a member's disk complete and intact, with no operator, and knows how complete it is.
 
 Objects are immutable, so a copy from a peer is only a late PUT. It is safe at any time, and no commit or
-election waits for it.
+election waits for it. A member compares all names with a peer once, and then asks only for its additions.
 """
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
+import math
 import time
-from collections.abc import Collection, Sequence
+from collections import OrderedDict
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 from splittune.errors import StoreUnavailableError
+from splittune.futures import run_until_first_ends, suppress_exception_log
 from splittune.objects.interface import is_intact
 from splittune.objects.replica_client import ReplicaClient
+from splittune.replica.disk import get_log_prefix
 from splittune.replica.member import Member
 
 logger = logging.getLogger(__name__)
 
-MIN_PASS_INTERVAL_SECONDS = 1.0
-MAX_PAUSE_SECONDS = 5.0
-IDLE_RATIO = 19
-"""While nothing is missing or damaged, the comparison and the scrub each run for a twentieth of the time."""
-MAX_COPY_COUNT = 8
-"""Objects that are copied at the same time."""
-_SCRUB_NAME_COUNT = 100
+MAX_LAG_SECONDS = 2.0
+"""A healthy member has every object that was committed this long ago."""
+POLL_INTERVAL_SECONDS = 0.2
+COPY_DELAY_SECONDS = 0.2
+"""An object that a peer has just stored is usually on its way from its writer."""
+PAGE_INTERVAL_SECONDS = 2.0
+"""The comparison of all names continues at this pace, to find deletions and copies that were damaged."""
+RETRY_INTERVAL_SECONDS = 1.0
+BATCH_NAME_COUNT = 64
+BATCH_COUNT = 4
+"""Copied from each peer at the same time."""
 
 
-def _compute_pause(busy_seconds: float) -> float:
-    """The limit keeps a disk or a peer that stalled once from suspending the repair."""
-    return min(IDLE_RATIO * busy_seconds, MAX_PAUSE_SECONDS)
+class Checkpoint(NamedTuple):
+    """A peer's objects at one time."""
+
+    time: float = -math.inf
+    entry_names: dict[str, str] = {}  # noqa: RUF012
+    """The highest one of each log. The dictionary is never changed."""
+
+
+class _MissingObject(NamedTuple):
+    checkpoint: Checkpoint
+    """The peer's last one without the object."""
+    discovery_time: float
+
+
+@dataclasses.dataclass
+class _Comparison:
+    """What is known about one peer. It is discarded after any error, and once the own disk loses a file."""
+
+    checkpoint: Checkpoint = dataclasses.field(default_factory=Checkpoint)
+    entry_names: dict[str, str] = dataclasses.field(default_factory=dict)
+    missing_objects: OrderedDict[str, _MissingObject] = dataclasses.field(default_factory=OrderedDict)
+    was_peer_complete: bool = False
+    is_discarded: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+
+    def find_copied_checkpoint(self) -> Checkpoint:
+        return next(iter(self.missing_objects.values()), self).checkpoint
 
 
 class Repairer:
     def __init__(self, member: Member, peers: Sequence[ReplicaClient]) -> None:
         self._member = member
-        self._peers = peers
+        self._comparisons = {peer: _Comparison() for peer in peers}
+        self._copying_names: set[str] = set()
+        self._deleted_names: set[str] = set()
         self.peer_errors = dict.fromkeys(peers, "not yet compared")
         """Why the latest comparison with a peer failed."""
-        self.missing_counts = dict.fromkeys(peers, 0)
-        """The objects of each peer that the current comparison has yet to copy."""
+        self.was_complete = False
+        """Whether the member has had a checkpoint since its start, and has lost no file since."""
         self.lost_names: set[str] = set()
         """Damaged objects of which no peer has an intact copy either."""
         self.copied_count = 0
-        self.scrub_count = 0
+
+    def find_checkpoint(self) -> Checkpoint:
+        """Return the latest checkpoint before which this member has every committed object.
+
+        Such an object has reached two members. So one peer suffices, unless it may have lost the object.
+        """
+        checkpoints = [(item.find_copied_checkpoint(), item) for item in self._comparisons.values()]
+        candidates = [checkpoint for checkpoint, item in checkpoints if item.was_peer_complete]
+        candidates.append(min((checkpoint for checkpoint, _ in checkpoints), key=lambda item: item.time))
+        checkpoint = max(candidates, key=lambda item: item.time)
+        self.was_complete |= checkpoint.time > -math.inf
+        return checkpoint
+
+    def count_missing_objects(self) -> int:
+        return max(len(comparison.missing_objects) for comparison in self._comparisons.values())
+
+    def has_overdue_objects(self) -> bool:
+        """Return whether any peer, complete or not, has an object that this member has lacked for long."""
+        return any(
+            time.monotonic() > next(iter(item.missing_objects.values())).discovery_time + MAX_LAG_SECONDS
+            for item in self._comparisons.values()
+            if item.missing_objects
+        )
+
+    def restart_comparisons(self) -> None:
+        """Call it when the disk has lost files."""
+        self.was_complete = False
+        for peer in self._comparisons:
+            self._discard_comparison(peer)
 
     async def repair_forever(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for peer in self._peers:
-                tasks.create_task(self._compare_forever(peer))
-            tasks.create_task(self._scrub_forever())
-            tasks.create_task(self._replace_damaged_forever())
+        await run_until_first_ends(
+            *map(self._repair_from_peer, self._comparisons),
+            self._replace_damaged_forever(),
+            self._delete_forever(),
+        )
 
-    async def _compare_forever(self, peer: ReplicaClient) -> None:
+    def _discard_comparison(self, peer: ReplicaClient) -> None:
+        self._comparisons[peer].is_discarded.set()
+        self._comparisons[peer] = _Comparison()
+
+    async def _repair_from_peer(self, peer: ReplicaClient) -> None:
         while True:
-            pause_seconds = 0.0
+            comparison = self._comparisons[peer]
             try:
-                pause_seconds = await self._compare_names(peer)
-                self.peer_errors.pop(peer, None)
+                await run_until_first_ends(
+                    self._follow_peer(peer, comparison),
+                    self._copy_missing_forever(peer, comparison),
+                    comparison.is_discarded.wait(),
+                )
             except (OSError, StoreUnavailableError) as error:
                 if self.peer_errors.get(peer) != str(error):
                     logger.warning("cannot repair from %s: %s", peer.address, error)
                 self.peer_errors[peer] = str(error)
-            self.missing_counts[peer] = 0
-            await asyncio.sleep(max(pause_seconds, MIN_PASS_INTERVAL_SECONDS))
+                self._discard_comparison(peer)
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+            else:
+                self._discard_comparison(peer)
 
-    async def _compare_names(self, peer: ReplicaClient) -> float:
-        """Copy what only the peer has, and delete what it has deleted. Return the pause that is due."""
-        start_after = ""
+    async def _follow_peer(self, peer: ReplicaClient, comparison: _Comparison) -> None:
+        """Return once the peer no longer knows its additions since the previous request."""
+        cursor = (await peer.list_added_names("")).cursor
+        start_after = await self._compare_page(peer, comparison, "")
+        while start_after:
+            start_after = await self._compare_page(peer, comparison, start_after)
+        page_time = time.monotonic()
         while True:
             start_time = time.monotonic()
-            # The own disk is read later, so that it has most of the writes that are in progress.
-            pages = [await peer.list_page("", start_after), await self._member.list_page("", start_after)]
-            listing_seconds = time.monotonic() - start_time
-            last_name = min((page.listing.names[-1] for page in pages if not page.is_last), default=None)
-            peer_names, own_names = (
-                {name for name in page.listing.names if last_name is None or name <= last_name}
-                for page in pages
-            )
-            if (surplus_names := sorted(own_names - peer_names)) and (
-                deleted_names := await peer.select_deleted_names(surplus_names)
-            ):
-                await self._member.delete_objects(deleted_names)
-            missing_names = peer_names - own_names - self._member.tombstones.keys()
-            self.missing_counts[peer] = len(missing_names)
-            # The two comparisons start at opposite ends, so that they share the work.
-            ordered_names = sorted(missing_names, reverse=peer is self._peers[0])
-            copied_count = len(missing_names) - len(await self._copy_objects(ordered_names, [peer]))
-            self.missing_counts[peer] = 0
-            pause_seconds = _compute_pause(listing_seconds) if copied_count < MAX_COPY_COUNT else 0.0
-            if last_name is None:
-                return pause_seconds
-            await asyncio.sleep(pause_seconds)
-            start_after = last_name
+            added = await peer.list_added_names(cursor)
+            if added.names is None:
+                return
+            self._record_names(comparison, added.names)
+            comparison.checkpoint = Checkpoint(start_time, dict(comparison.entry_names))
+            cursor, comparison.was_peer_complete = added.cursor, added.was_complete
+            self.peer_errors.pop(peer, None)
+            if start_time > page_time + PAGE_INTERVAL_SECONDS:
+                start_after = await self._compare_page(peer, comparison, start_after, is_repeated=True)
+                page_time = time.monotonic()
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    async def _scrub_forever(self) -> None:
+    async def _compare_page(
+        self, peer: ReplicaClient, comparison: _Comparison, start_after: str, *, is_repeated: bool = False
+    ) -> str:
+        """Record what only the peer has, and delete what it has deleted. Return the next start, or ""."""
+        pages = [await peer.list_page("", start_after), await self._member.list_page("", start_after)]
+        last_name = min((page.listing.names[-1] for page in pages if not page.is_last), default="")
+        peer_names, own_names = (
+            [name for name in page.listing.names if name <= last_name] if last_name else page.listing.names
+            for page in pages
+        )
+        self._record_names(
+            comparison, sorted(set(peer_names).difference(own_names)) if is_repeated else peer_names
+        )
+        if (surplus_names := sorted(set(own_names).difference(peer_names))) and (
+            deleted_names := await peer.select_deleted_names(surplus_names)
+        ):
+            self._deleted_names.update(deleted_names)
+        return last_name
+
+    async def _delete_forever(self) -> None:
+        """Freeing many large files takes seconds, during which the peers' additions must be followed."""
         while True:
-            with contextlib.suppress(OSError):
-                await self._scrub_objects()
-                self.scrub_count += 1
-            await asyncio.sleep(MIN_PASS_INTERVAL_SECONDS)
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            names, self._deleted_names = sorted(self._deleted_names), set()
+            if names:
+                with contextlib.suppress(OSError):
+                    await self._member.delete_objects(names)
 
-    async def _scrub_objects(self) -> None:
-        member, start_after = self._member, ""
-        while names := (await member.list_page("", start_after)).listing.names:
-            for start in range(0, len(names), _SCRUB_NAME_COUNT):
-                start_time, batch = time.monotonic(), names[start : start + _SCRUB_NAME_COUNT]
-                damaged_names = await member.run_in_thread(member.disk.find_damaged_names, batch)
-                member.mark_damaged(damaged_names)
-                await member.adopt_names([name for name in batch if name not in member.damaged_names])
-                # Damage is seldom confined to one file, so the scrub hurries once it has found some.
-                if not member.damaged_names - self.lost_names:
-                    await asyncio.sleep(_compute_pause(time.monotonic() - start_time))
-            start_after = names[-1]
+    def _record_names(self, comparison: _Comparison, peer_names: Iterable[str]) -> None:
+        missing_object = _MissingObject(comparison.checkpoint, time.monotonic())
+        for name in peer_names:
+            if self._is_missing(name):
+                comparison.missing_objects.setdefault(name, missing_object)
+            if name.endswith(".entry") and (prefix := get_log_prefix(name)):
+                comparison.entry_names[prefix] = max(name, comparison.entry_names.get(prefix, ""))
+
+    def _is_missing(self, name: str) -> bool:
+        return name not in self._member.disk.objects and name not in self._member.tombstones
+
+    async def _copy_missing_forever(self, peer: ReplicaClient, comparison: _Comparison) -> None:
+        while True:
+            if not (names := self._select_due_names(comparison)):
+                await asyncio.sleep(COPY_DELAY_SECONDS / 2)
+                continue
+            self._copying_names.update(names)
+            try:
+                await self._copy_objects(peer, names)
+            finally:
+                self._copying_names.difference_update(names)
+            # The others have been deleted from the peer, or are damaged there.
+            for name in names:
+                del comparison.missing_objects[name]
+
+    def _select_due_names(self, comparison: _Comparison) -> list[str]:
+        """Also forget the objects before them that have arrived."""
+        due_names, arrived_names = list[str](), []
+        max_discovery_time = time.monotonic() - COPY_DELAY_SECONDS
+        for name, missing_object in comparison.missing_objects.items():
+            if not self._is_missing(name):
+                arrived_names.append(name)
+            elif missing_object.discovery_time > max_discovery_time:
+                break
+            elif name not in self._copying_names and name not in self._member.pending_names:
+                due_names.append(name)
+                if len(due_names) == BATCH_COUNT * BATCH_NAME_COUNT:
+                    break
+        for name in arrived_names:
+            del comparison.missing_objects[name]
+        return due_names
 
     async def _replace_damaged_forever(self) -> None:
         while True:
-            await asyncio.sleep(MIN_PASS_INTERVAL_SECONDS)
-            with contextlib.suppress(OSError, StoreUnavailableError):
-                failures = await self._copy_objects(sorted(self._member.damaged_names), self._peers)
-                lost_names = {name for name, has_all_replies in failures.items() if has_all_replies}
-                if new_names := lost_names - self.lost_names:
-                    logger.error("no member has an intact copy of %s", ", ".join(sorted(new_names)[:5]))
-                self.lost_names = lost_names
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+            with contextlib.suppress(OSError):
+                await self._replace_damaged_objects()
 
-    async def _copy_objects(self, names: Collection[str], peers: Sequence[ReplicaClient]) -> dict[str, bool]:
-        """Return each name without an intact copy, and whether all `peers` replied. Raises if none does."""
-        remaining_names, failures = iter(names), {}
-        reachable_peers = list(peers)
-
-        async def copy_remaining_objects() -> None:
-            for name in remaining_names:
-                if not await self._copy_object(name, reachable_peers):
-                    failures[name] = len(reachable_peers) == len(peers)
-
-        workers = (copy_remaining_objects() for _ in range(MAX_COPY_COUNT))
-        for result in await asyncio.gather(*workers, return_exceptions=True):
-            if result is not None:
-                raise result
-        return failures
-
-    async def _copy_object(self, name: str, reachable_peers: list[ReplicaClient]) -> bool:
-        """Return whether the member no longer needs the object. Removes a peer that fails from the list."""
-        member = self._member
-        if await member.run_in_thread(member.disk.has_intact_object, name):
-            member.damaged_names.discard(name)
-            return True
-        for peer in list(reachable_peers):
+    async def _replace_damaged_objects(self) -> None:
+        member, has_all_replies = self._member, True
+        names = sorted(member.damaged_names)
+        if names:
+            # A read error may have been transient.
+            member.damaged_names.difference_update(
+                await member.run_in_thread(lambda: list(filter(member.disk.has_intact_object, names)))
+            )
+        for peer in sorted(self._comparisons, key=self.peer_errors.__contains__):
             try:
-                sealed = await peer.get_object(name)
+                await self._copy_objects(peer, [name for name in names if name in member.damaged_names])
             except StoreUnavailableError:
-                if peer in reachable_peers:
-                    reachable_peers.remove(peer)
-                if not reachable_peers:
-                    raise
-                continue
-            if sealed is not None and await member.run_in_thread(is_intact, name, sealed):
-                await member.put_object(name, sealed)
-                self.copied_count += 1
-                if name in member.tombstones:
-                    await member.delete_objects([name])
-                return True
-        return False
+                has_all_replies = False
+        lost_names = member.damaged_names.intersection(names if has_all_replies else ())
+        if new_names := lost_names - self.lost_names:
+            logger.error("no member has an intact copy of %s", ", ".join(sorted(new_names)[:5]))
+        self.lost_names = lost_names
+
+    async def _copy_objects(self, peer: ReplicaClient, names: Sequence[str]) -> None:
+        """Store each of `names` of which `peer` has an intact copy."""
+        batch_size = max(min(BATCH_NAME_COUNT, -(-len(names) // BATCH_COUNT)), 1)
+        batches = (names[start : start + batch_size] for start in range(0, len(names), batch_size))
+
+        async def copy_batches() -> None:
+            for batch in batches:
+                while batch := [name for name in batch if self._is_needed(name)]:
+                    objects = await peer.get_objects(batch)
+                    batch = batch[len(objects) :]
+                    # After a cancellation, the member must still list what the thread writes.
+                    write = suppress_exception_log(asyncio.ensure_future(self._store_copies(objects)))
+                    await asyncio.wait([write])
+                    write.result()
+
+        workers = (copy_batches() for _ in range(BATCH_COUNT))
+        for result in await asyncio.gather(*workers, return_exceptions=True):
+            if result:
+                raise result
+
+    def _is_needed(self, name: str) -> bool:
+        return self._is_missing(name) or name in self._member.damaged_names
+
+    async def _store_copies(self, objects: dict[str, bytes]) -> None:
+        member = self._member
+        intact_objects = await member.run_in_thread(
+            lambda: {name: sealed for name, sealed in objects.items() if is_intact(name, sealed)}
+        )
+        await member.put_objects(intact_objects)
+        self.copied_count += len(intact_objects)
+        if deleted_names := [name for name in intact_objects if name in member.tombstones]:
+            await member.delete_objects(deleted_names)

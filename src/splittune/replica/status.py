@@ -32,6 +32,12 @@ def describe_member(status: MemberStatus) -> str:
     if not status.metrics:
         return f"unreachable: {status.problems[0]}"
     parts = status.problems or ["healthy"]
+    if indices := [_get_entry_index(name) for name in status.last_entry_names]:
+        parts = [*parts, f"complete up to log entry {', '.join(indices)}"]
     if lost_count := int(status.metrics["lost_objects"]):
         parts = [*parts, f"{lost_count} objects have no intact copy on any member"]
     return "; ".join([*parts, f"{status.metrics.get('disk_free_bytes', 0) / 1e9:.1f} GB free"])
+
+
+def _get_entry_index(entry_name: str) -> str:
+    return entry_name.removesuffix(".entry").rpartition("-")[2].lstrip("0") or "0"
