@@ -38,7 +38,6 @@ import uvloop
 
 from benchmarks.scale.loaded_shard import (
     PHONES_PER_SHARD,
-    STEPS_PER_PHONE_UPDATE,
     Load,
     LoadedShard,
     ShardTimes,
@@ -49,7 +48,7 @@ from splittune.aggregator.optimizer_process import OptimizerProcesses
 from splittune.aggregator.process import bind_committers
 from splittune.aggregator.server import AggregatorAddress, AggregatorServer
 from splittune.audit.verification import verify_run
-from splittune.commitlog import read_tip
+from splittune.commitlog import LogTip, read_tip
 from splittune.commitlog.store_set import Member
 from splittune.config.run import RunSettings
 from splittune.config.store import StoreSettings
@@ -121,15 +120,16 @@ def delay_store_requests(delay_seconds: float) -> None:
         setattr(Member, name, add_delay(getattr(Member, name)))
 
 
-def find_leader(load: Load, aggregators: list[psutil.Process]) -> psutil.Process:
-    async def read_address() -> str:
-        stores = load.access.open_stores()
-        try:
-            return (await read_tip(stores)).address
-        finally:
-            await stores.close()
+async def read_log_tip(load: Load) -> LogTip:
+    stores = load.access.open_stores()
+    try:
+        return await read_tip(stores)
+    finally:
+        await stores.close()
 
-    port = int(decode_address(asyncio.run(read_address())).url.rpartition(":")[2])
+
+def find_leader(load: Load, aggregators: list[psutil.Process]) -> psutil.Process:
+    port = int(decode_address(asyncio.run(read_log_tip(load)).address).url.rpartition(":")[2])
     return next(item for item in aggregators if any(row.laddr.port == port for row in item.net_connections()))
 
 
@@ -139,10 +139,22 @@ def wait_for_first_update(load: Load) -> None:
             time.sleep(0.5)
 
 
-def inject_fault(load: Load, aggregators: list[psutil.Process], fault: str) -> None:
+def measure_cores(load: Load, aggregators: list[psutil.Process]) -> dict[str, float]:
+    """Return the cores that the leader and the mean follower use in the second quarter of the load."""
+
+    def read_cpu_seconds() -> np.ndarray:
+        return np.array([sum(item.cpu_times()[:2]) for item in aggregators])
+
     wait_for_first_update(load)
-    time.sleep(load.warm_up_seconds + load.duration_seconds / 2)
-    find_leader(load, aggregators).send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+    time.sleep(load.warm_up_seconds + load.duration_seconds / 4)
+    start_time, start_seconds = time.monotonic(), read_cpu_seconds()
+    time.sleep(load.duration_seconds / 4)
+    cores = (read_cpu_seconds() - start_seconds) / (time.monotonic() - start_time)
+    with contextlib.suppress(StopIteration):
+        leader_cores = cores[aggregators.index(find_leader(load, aggregators))]
+        follower_cores = (cores.sum() - leader_cores) / max(len(cores) - 1, 1)
+        return {"leader_cores": round(leader_cores, 3), "follower_cores": round(follower_cores, 3)}
+    return {}
 
 
 def slow_down_leader(load: Load, aggregators: list[psutil.Process], cores: set[int], factor: int) -> None:
@@ -217,7 +229,7 @@ def summarize_receipts(load: Load, shards: list[ShardTimes]) -> dict[str, Any]:
             len(latencies) * NOMINAL_STEP_TOKEN_COUNT / load.duration_seconds
         ),
         "update_keys_per_second": round(
-            len(latencies) * (1 + 1 / STEPS_PER_PHONE_UPDATE) / load.duration_seconds
+            len(latencies) * (1 + 1 / load.steps_per_phone_update) / load.duration_seconds
         ),
         "longest_gap_seconds": round(
             float(np.diff(sorted(time for times in shards for time in times.receipt_times)).max()), 2
@@ -275,10 +287,12 @@ def run_load(
     with ProcessPoolExecutor(max(process_count, 1), context) as pool:
         parts = [shard_indices[index::process_count] for index in range(process_count)]
         results = pool.map(run_shards, [load] * process_count, parts)
+        core_counts = measure_cores(load, aggregators) if shard_indices else {}
         if fault:
-            inject_fault(load, aggregators, fault)
+            find_leader(load, aggregators).send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
         shards = [times for part in results for times in part]
     cpu_seconds = [round(sum(item.cpu_times()[:2]), 1) for item in aggregators]
+    epoch_number = int(asyncio.run(read_log_tip(load)).epoch.partition("-")[0])
     with open_command_ledger(load.access) as ledger:
         while (status := retry_until_available(ledger.read_status)).state not in (
             RunState.SEALED,
@@ -297,7 +311,7 @@ def run_load(
             }
     for process in processes:
         process.kill()
-    return result | {"aggregator_cpu_seconds": cpu_seconds}
+    return result | core_counts | {"aggregator_cpu_seconds": cpu_seconds, "last_epoch_number": epoch_number}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -306,6 +320,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--shards", type=int, default=16)
     parser.add_argument("--shape", choices=SHAPES, default="distilgpt2")
     parser.add_argument("--steps-per-second", type=float, default=5.0, help="of each shard")
+    parser.add_argument("--steps-per-phone-update", type=int, default=Load.steps_per_phone_update)
     parser.add_argument("--rounds-per-second", type=float, default=1.25, help="sets the shard round's size")
     parser.add_argument("--seconds", type=float, default=60.0)
     parser.add_argument("--write-budget", type=float, default=StoreSettings.write_budget_bytes_per_second)
@@ -357,6 +372,7 @@ def main() -> None:
                 Stream.SHARD: block_shapes * (block_count - PHONE_BLOCK_COUNT),
             },
             steps_per_second=arguments.steps_per_second,
+            steps_per_phone_update=arguments.steps_per_phone_update,
             shard_count=arguments.shards,
             pass_seconds=arguments.pass_seconds,
             worker_count=arguments.workers,

@@ -42,9 +42,9 @@ CLIP_NORM = 1e6
 """No synthetic update reaches it."""
 PHONES_PER_SHARD = 32
 STARTS_PER_SECOND = 25
-STEPS_PER_PHONE_UPDATE = 4
 GRADIENT_COUNT = 5
 POLL_SECONDS = 0.01
+OPEN_LOOP_POLL_SECONDS = 0.04
 RETRY_SECONDS = 0.1
 AVERAGED_SECONDS = 0.5
 MAX_OUTAGE_SECONDS = 30.0
@@ -64,6 +64,7 @@ class Load:
     pass_seconds: float | None
     """Set in a closed loop."""
     worker_count: int
+    steps_per_phone_update: int = 4
     rejoining_phone_count: int = 0
     """Of each shard. After an outage, each repeats its `join` every second until a commit succeeds."""
     check_ins_per_second: float = 0.0
@@ -234,7 +235,7 @@ class LoadedShard:
                     phone_id = self._phone_ids[self._random_generator.zipf(1.5) % PHONES_PER_SHARD]
                 index = next(step_indices)
                 steps[index] = group.create_task(self._commit_step(phone_id, index, job, pass_end_time))
-                if len(steps) == STEPS_PER_PHONE_UPDATE:
+                if len(steps) == self._load.steps_per_phone_update:
                     group.create_task(self._commit_phone_update(phone_id, steps))
                     steps = {}
 
@@ -336,7 +337,8 @@ class LoadedShard:
     async def _sample_state(self) -> None:
         """Record new versions, and report the mean computing tokens, which determine the rounds' size."""
         times = self._times.adoption_times
-        interval_seconds = max(POLL_SECONDS, (self._load.pass_seconds or 0) / 20)
+        pass_seconds = self._load.pass_seconds
+        interval_seconds = max(POLL_SECONDS, pass_seconds / 20) if pass_seconds else OPEN_LOOP_POLL_SECONDS
         weight = -math.expm1(-interval_seconds / AVERAGED_SECONDS)
         while True:
             times += [time.monotonic()] * (self._tracker.shard_version.number + 1 - len(times))
