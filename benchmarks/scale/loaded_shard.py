@@ -34,7 +34,7 @@ from splittune.shard.lease import LeaseHolder
 from splittune.shard.run_gate import RunGate
 from splittune.shard.run_tracker import RunTracker
 from splittune.shard.step.group_commit import GroupCommitter
-from splittune.shard.store_client import StoreClient, create_call_batcher
+from splittune.shard.store_client import StoreClient
 from splittune.training.traffic_plan import plan_traffic
 from splittune.training.update_weight import weigh_update
 
@@ -124,7 +124,7 @@ class LoadedShard:
         self._lease = LeaseHolder(shard_id, "", drain, {load.run_id: self})
         self._leader = leader = load.access.create_leader_client(Watermark())
         self._client = AggregatorClient(leader.transport, leader.timeout_seconds, rounds_weights=True)
-        store = StoreClient(leader, batcher=create_call_batcher(self._client))
+        store = StoreClient(leader)
         self._deployment = DeploymentTracker(shard_id, store, self._client)
         self._tracker = RunTracker(self._deployment, load.run_id)
         self._store = self._tracker.store

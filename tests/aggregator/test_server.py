@@ -4,21 +4,19 @@ import asyncio
 import collections
 import contextlib
 import dataclasses
-import ssl
 import threading
 import time
-import urllib.parse
 
 import msgspec
 import numpy as np
 import pytest
 
 from splittune.aggregator import api, version_feed
+from splittune.aggregator.api import _Connection
 from splittune.aggregator.combiner import CommitCombiner
 from splittune.aggregator.election import FailureDetector
 from splittune.aggregator.following import RENEWAL_SECONDS, Following
 from splittune.aggregator.leadership import Leadership
-from splittune.commitlog import LogLeader
 from splittune.config.store_url import get_store_directory
 from splittune.errors import (
     ConfigurationError,
@@ -30,6 +28,7 @@ from splittune.errors import (
     StoreUnavailableError,
 )
 from splittune.ledger.client import Ledger
+from splittune.ledger.node import LedgerNode
 from splittune.ledger.ordering import CommandOrder
 from splittune.ledger.records import RunState, Stream
 from splittune.ledger.submissions import RunConstants
@@ -38,10 +37,7 @@ from splittune.protocol.aggregation import Membership
 from splittune.rpc.commands import open_command_ledger
 from splittune.rpc.transport import Transport
 from splittune.rpc.watermark import Watermark
-from splittune.shard.api import listener
 from splittune.shard.api.admin_service import apply_admin_action
-from splittune.shard.api.listener import _Connection
-from splittune.shard.store_client import create_call_batcher
 from tests.aggregator.local_servers import (
     LEASE,
     SIGNING_KEY,
@@ -128,62 +124,40 @@ def test_follower_takes_over_with_the_leases_and_receipts_of_the_leader(access):
     run_with_servers(access, scenario, 2)
 
 
-def test_large_fleet_relays_its_calls_in_batches_and_still_gets_errors_and_a_new_leader(access, monkeypatch):
-    answer_request, paths = Leadership.answer_request, []
-
-    async def record_path(leadership, path, body):
-        paths.append(path)
-        return await answer_request(leadership, path, body)
-
+def test_concurrent_calls_get_their_own_results_and_errors_and_a_new_leader(access):
     async def scenario(servers):
-        shards = tuple(dataclasses.replace(LEASE, shard_id=str(index)) for index in range(13))
-        servers.aggregators.follow_membership(Membership(shards, servers.leader.aggregators), "0")
-        servers.leader.client_count = len(shards)
-        store = dataclasses.replace(servers.store, batcher=create_call_batcher(servers.aggregators))
-
         async def enrol_phones(indices):
             calls = (
-                store.call_ledger(Ledger.enrol_phone, index.to_bytes(16), False, index) for index in indices
+                servers.store.call_ledger(Ledger.enrol_phone, index.to_bytes(16), False, index)
+                for index in indices
             )
-            assert [record.planned_token_count for record in await asyncio.gather(*calls)] == list(indices)
+            return await asyncio.gather(*calls, return_exceptions=True)
 
-        monkeypatch.setattr(Leadership, "answer_request", record_path)
-        await enrol_phones(range(1000, 1030))
-        assert 0 < paths.count(aggregation.CALL_OPERATIONS.path) < 30
-        await store.call_ledger(Ledger.revoke_phone, bytes(16), True)
-        with pytest.raises(RefusalError, match="revoked"):
-            await enrol_phones([0])
-        await servers.stop_aggregator(servers.get_leader())
-        await enrol_phones(range(2000, 2030))
+        await servers.store.call_ledger(Ledger.revoke_phone, bytes(16), True)
+        for start in (1000, 2000):
+            first, refusal, *others = await enrol_phones([start, 0, *range(start + 1, start + 30)])
+            assert [record.planned_token_count for record in (first, *others)] == [*range(start, start + 30)]
+            assert isinstance(refusal, RefusalError) and "revoked" in str(refusal)
+            await servers.stop_aggregator(servers.get_leader())
 
     run_with_servers(access, scenario, 3)
 
 
-def test_batch_commits_once_and_answers_the_calls_beside_a_failed_one(access, monkeypatch):
-    commit, committing_tasks = LogLeader.commit, []
+def test_concurrent_calls_share_their_waits_for_the_log(access, monkeypatch):
+    call_batch, batch_sizes = LedgerNode.call_batch, []
 
-    async def record_commit(leader):
-        committing_tasks.append(asyncio.current_task())
-        return await commit(leader)
-
-    def encode_enrolment(run_id, phone_index):
-        arguments = (phone_index.to_bytes(16), False, phone_index)
-        return Ledger.enrol_phone.name, Ledger.enrol_phone.encode_arguments(run_id, arguments)
+    async def record_batch(node, calls):
+        batch_sizes.append(len(calls))
+        return await call_batch(node, calls)
 
     async def scenario(servers):
-        await servers.store.call_ledger(Ledger.revoke_phone, bytes(16), True)
-        calls = [encode_enrolment(RUN_ID, index) for index in (1000, 0, 1001)]
-        calls += [encode_enrolment(bytes(16), 1002), ("unknown", b""), (Ledger.enrol_phone.name, b"")]
-        monkeypatch.setattr(LogLeader, "commit", record_commit)
-        reply = await servers.get_leader().leadership.answer_request(
-            aggregation.CALL_OPERATIONS.path, aggregation.encode_message(calls)
-        )
-        assert committing_tasks.count(asyncio.current_task()) == 1
-        results = aggregation.decode_message(reply, aggregation.CALL_OPERATIONS.reply_type)
-        plans = [item and Ledger.enrol_phone.decode_result(item).planned_token_count for item in results]
-        assert plans == [1000, None, 1001, None, None, None]
+        path, body = aggregation.LEDGER_PATH + "read_status", Ledger.read_status.encode_arguments(RUN_ID, ())
+        leadership = servers.get_leader().leadership
+        await asyncio.gather(*(leadership.answer_request(path, body) for _ in range(41)))
 
+    monkeypatch.setattr(LedgerNode, "call_batch", record_batch)
     run_with_servers(access, scenario)
+    assert batch_sizes == [1, 32, 8]
 
 
 def test_calls_that_time_out_at_a_stalled_leader_cost_no_connections(access, monkeypatch):
@@ -191,15 +165,12 @@ def test_calls_that_time_out_at_a_stalled_leader_cost_no_connections(access, mon
     has_recovered = asyncio.Event()
 
     async def stall_calls(leadership, path, body):
-        if path.startswith(aggregation.LEDGER_PATH) or path == aggregation.CALL_OPERATIONS.path:
+        if path.startswith(aggregation.LEDGER_PATH):
             await has_recovered.wait()
         return await answer_request(leadership, path, body)
 
     async def scenario(servers):
-        shards = tuple(dataclasses.replace(LEASE, shard_id=str(index)) for index in range(13))
-        servers.aggregators.follow_membership(Membership(shards, servers.leader.aggregators), "0")
-        servers.leader.client_count = len(shards)
-        store = dataclasses.replace(servers.store, batcher=create_call_batcher(servers.aggregators))
+        store = servers.store
         await store.call_ledger(Ledger.read_status)
         monkeypatch.setattr(Leadership, "answer_request", stall_calls)
         monkeypatch.setattr(
@@ -234,14 +205,6 @@ def test_follower_that_takes_over_fills_a_gap_from_its_memory(access):
 
     run_with_servers(access, scenario)
     assert run_with_servers(access, read_status).update_count == 3
-
-
-def test_server_of_the_previous_protocol_is_told_to_upgrade(access):
-    async def scenario(servers):
-        with pytest.raises(FrameError, match="all servers need the same release"):
-            await servers.leader.send_request("/v2/renew-shard", aggregation.encode_message(None))
-
-    run_with_servers(access, scenario)
 
 
 def test_newcomers_and_commands_do_not_depose_an_idle_leader(access, monkeypatch):
@@ -461,9 +424,9 @@ def test_unauthenticated_malformed_and_excess_requests_are_refused(access, monke
     async def scenario(servers):
         contact = servers.leader.leader
         for pattern, changes, signing_key in (
-            ("401", {}, b"another key"),
-            ("401", {"access_token": b"another"}, SIGNING_KEY),
-            ("unreachable", {"certificate_digest": bytes(32)}, SIGNING_KEY),
+            ("token", {}, b"another key"),
+            ("token", {"access_token": b"another"}, SIGNING_KEY),
+            ("another certificate", {"certificate_digest": bytes(32)}, SIGNING_KEY),
             ("https", {"url": contact.url.replace("https", "http")}, SIGNING_KEY),
         ):
             with pytest.raises(StoreUnavailableError, match=pattern):
@@ -474,52 +437,13 @@ def test_unauthenticated_malformed_and_excess_requests_are_refused(access, monke
                     await send_message(contact, message, path=path)
         with monkeypatch.context() as patch:
             patch.setattr(api, "RESERVED_BYTES", api.MAX_PENDING_BYTES)
-            with pytest.raises(StoreUnavailableError, match="429"):
+            with pytest.raises(StoreUnavailableError, match="bytes of requests"):
                 await send_message(contact, bytes(2 * api.MIN_REQUEST_BYTES))
             assert (await read_status(servers)).update_count == 0
         await send_message(contact)
         assert (await read_status(servers)).update_count == 1
 
     run_with_servers(access, scenario)
-
-
-@contextlib.asynccontextmanager
-async def open_tls_connection(contact):
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_NONE
-    url = urllib.parse.urlsplit(contact.url)
-    reader, writer = await asyncio.open_connection(url.hostname, url.port, ssl=context)
-    try:
-        async with asyncio.timeout(60):
-            yield reader, writer
-    finally:
-        writer.transport.abort()
-
-
-@pytest.mark.parametrize(("header_bytes", "timeout_seconds"), [(10, 0.5), (8000, 3600)], ids=["old", "large"])
-def test_connection_without_a_token_is_closed(access, monkeypatch, header_bytes, timeout_seconds):
-    async def send_unfinished_head(servers):
-        monkeypatch.setattr(listener, "UNAUTHENTICATED_TIMEOUT_SECONDS", timeout_seconds)
-        async with open_tls_connection(servers.leader.leader) as (reader, writer):
-            writer.write(b"POST / HTTP/1.1\r\nHeader: " + b"a" * header_bytes + b"\r\n")
-            with contextlib.suppress(ConnectionError):
-                await reader.read()
-
-    run_with_servers(access, send_unfinished_head)
-
-
-def test_half_uploaded_submission_times_out(tmp_path):
-    async def send_half_of_a_body(servers):
-        contact = servers.leader.leader
-        async with open_tls_connection(contact) as (reader, writer):
-            writer.write(
-                f"POST {aggregation.COMMIT_PATH} HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n"
-                f"Authorization: {aggregation.build_authorization(SIGNING_KEY, contact)}\r\n\r\na".encode()
-            )
-            assert b" 408 " in await reader.readline()
-
-    run_with_servers(create_access(tmp_path, timeout_seconds=5), send_half_of_a_body)
 
 
 def count_damage_reports(servers):

@@ -5,16 +5,14 @@ from types import SimpleNamespace
 
 import pytest
 
+from splittune.aggregator.api import _Connection
 from splittune.aggregator.leadership import Leadership
 from splittune.errors import NotLeaderError, StoreUnavailableError
 from splittune.ledger.records import ShardLease, Stream
 from splittune.protocol import aggregation
 from splittune.protocol.aggregation import AggregatorContact, Membership
-from splittune.rpc import leader
-from splittune.rpc.leader import LeaderClient
 from splittune.shard import aggregator_client
 from splittune.shard.aggregator_client import AggregatorClient
-from splittune.shard.api.listener import _Connection
 from tests.aggregator.local_servers import create_access, run_with_servers
 
 CONTACTS = tuple(
@@ -64,33 +62,6 @@ def test_large_fleet_stays_with_a_follower_that_has_yet_to_reach_the_new_leader(
     assert list_asked_contacts(monkeypatch, [CONTACTS], NotLeaderError()) == {CONTACTS[1]}
 
 
-def test_search_does_not_probe_a_leader_with_a_request_in_progress(monkeypatch):
-    for name, seconds in (("SLOW_REPLY", 0), ("MIN_STORE_INTERVAL", 3600), ("MAX_STORE_INTERVAL", 3600)):
-        monkeypatch.setattr(leader, f"{name}_SECONDS", seconds)
-    probed_contacts, has_recovered = [], asyncio.Event()
-
-    async def answer_late(*_):
-        await has_recovered.wait()
-        return b"reply"
-
-    async def refuse_probe(contact, *_):
-        probed_contacts.append(contact)
-        if len(probed_contacts) == 2:
-            has_recovered.set()
-        raise NotLeaderError()
-
-    transport = SimpleNamespace(
-        send_request=answer_late, call_method=refuse_probe, watermark=SimpleNamespace(position=None)
-    )
-    client = LeaderClient(transport, None, 60)
-    client.leader, client.aggregators = CONTACTS[0], CONTACTS[:2]
-    assert asyncio.run(client.send_request("/path", b"")) == b"reply"
-    assert set(probed_contacts) == {CONTACTS[1]}
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each abandoned request costs a slow leader a TLS handshake"
-)
 def test_abandoned_renewals_cost_a_stalled_leader_no_new_connections(tmp_path, monkeypatch):
     connection_made, connections, stalled_paths = _Connection.connection_made, [], asyncio.Queue()
 

@@ -10,7 +10,7 @@ from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
 from splittune.ledger.operations.lifecycle import read_run_constants
 from splittune.ledger.records import RunState, Stream
-from splittune.protocol.aggregation import RENEW_SHARD, RunReport
+from splittune.protocol.aggregation import RunReport
 from splittune.rpc.commands import open_command_ledger
 from splittune.shard import deployment_tracker, store_client
 from splittune.shard.deployment_tracker import DeploymentTracker
@@ -142,19 +142,9 @@ def test_revocation_is_read_while_phones_fill_the_queue_of_calls(access):
 
 def test_renewal_whose_connection_is_lost_is_repeated_before_its_timeout(access):
     async def scenario(servers, tracker):
-        send_request = servers.leader.transport.send_request
-        request_lost = asyncio.Event()
-
-        async def lose_one_renewal(contact, path, *arguments, **options):
-            follows_fast_renewal = tracker.deployment._was_renewal_fast
-            if path == RENEW_SHARD.path and follows_fast_renewal and not request_lost.is_set():
-                request_lost.set()
-                await asyncio.Future()
-            return await send_request(contact, path, *arguments, **options)
-
-        servers.leader.transport.send_request = lose_one_renewal
+        await tracker.refresh_view()
+        servers.leader.transport._connections[servers.leader.leader, 0].transport.pause_reading()
         async with asyncio.timeout(60):
-            await request_lost.wait()
             await tracker.refresh_view()
 
     run_scenario(access, scenario)

@@ -13,8 +13,8 @@ from splittune.futures import run_until_first_ends
 from splittune.ledger.node import LedgerNode
 from splittune.protocol import aggregation
 from splittune.protocol.aggregation import AggregatorContact
+from splittune.rpc.connection import AggregatorGoneError
 from splittune.rpc.leader import PROBE_TIMEOUT_SECONDS, LeaderClient, verify_leader
-from splittune.rpc.transport import AggregatorGoneError
 from splittune.rpc.watermark import LedgerPosition
 
 POLL_SECONDS = 0.1

@@ -11,6 +11,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
+from splittune.aggregator.call_queue import CallQueue
 from splittune.aggregator.fleet import Fleet, StoredLease
 from splittune.aggregator.run_leadership import RunLeadership
 from splittune.aggregator.served_run import ServedRun
@@ -23,8 +24,8 @@ from splittune.errors import (
 from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
 from splittune.ledger.connection import NodeConnection
-from splittune.ledger.node import Call, LedgerNode
-from splittune.ledger.operations import OPERATIONS, Operation, OperationKind, deployment
+from splittune.ledger.node import LedgerNode
+from splittune.ledger.operations import OPERATIONS, Operation, OperationKind, deployment, updates
 from splittune.ledger.ordering import CommandOrder, run_in_order
 from splittune.ledger.records import RunStatus, ShardLease
 from splittune.ledger.state import LedgerState
@@ -70,6 +71,7 @@ class Leadership:
             aggregation.RENEW_AGGREGATOR: self._renew_aggregator,
         }
         self._node = node
+        self._calls = CallQueue(node.call_batch)
         self._watermark = watermark
         node.has_served_client = lambda: watermark.is_current
         self._contact = contact
@@ -153,34 +155,19 @@ class Leadership:
             if operation.is_for_run and operation.kind is not OperationKind.COMMAND:
                 # An archived run's tables would stall the leader while they load, and fill its memory.
                 await self._require_live_run(run_id)
-            return self._encode_result(
-                operation, run_id, await node.call(operation, *arguments, run_id=run_id)
-            )
+            if operation is updates.commit_updates or operation.kind is OperationKind.PEEK:
+                result = await node.call(operation, *arguments, run_id=run_id)
+            else:
+                result = await self._calls.submit_call((operation, run_id, arguments))
+            return self._encode_result(operation, run_id, result)
         if (method := aggregation.METHODS.get(path)) is None:
             raise FrameError(f"an aggregator has no method {path}; all servers need the same release")
         request = aggregation.decode_message(body, method.request_type)
-        if method is aggregation.CALL_OPERATIONS:
-            return aggregation.encode_message(await self._call_operations(request))
         if method is aggregation.READ_BLOBS:
             return aggregation.encode_message(await node.read_blobs(request))
         if method is aggregation.WRITE_BLOBS:
             return aggregation.encode_message(await node.write_blobs(request))
         return aggregation.encode_message(await node.call(self._handlers[method], request))
-
-    async def _call_operations(self, encoded_calls: list[aggregation.EncodedCall]) -> list[bytes | None]:
-        """Return None for a call that fails. Its client repeats it alone, and then gets the error."""
-        calls: dict[int, Call] = {}
-        live_runs = self._node.state.live_runs
-        for index, (name, body) in enumerate(encoded_calls):
-            with contextlib.suppress(KeyError, FrameError):
-                run_id, arguments = OPERATIONS[name].decode_arguments(body)
-                if run_id in live_runs or not OPERATIONS[name].is_for_run:
-                    calls[index] = (OPERATIONS[name], run_id, arguments)
-        replies: list[bytes | None] = [None] * len(encoded_calls)
-        for index, result in zip(calls, await self._node.call_batch(list(calls.values())), strict=True):
-            if not isinstance(result, BaseException):
-                replies[index] = self._encode_result(calls[index][0], calls[index][1], result)
-        return replies
 
     def _encode_result(self, operation: Operation[..., Any], run_id: bytes, result: object) -> bytes:
         if isinstance(result, RunStatus):

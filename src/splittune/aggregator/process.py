@@ -31,7 +31,7 @@ from splittune.ledger.events import RunHeader
 from splittune.ledger.records import Stream
 from splittune.model.spec import ModelSpec
 from splittune.monitoring import collect_process_metrics, serve_monitoring
-from splittune.processes import schedule_exit
+from splittune.processes import raise_open_file_limit, schedule_exit
 from splittune.protocol.manifest import PhoneBundle, predates_size_rules
 from splittune.rpc.watermark import WATERMARK_FILE_NAME, Watermark
 from splittune.run.certificates import create_server_context
@@ -85,6 +85,7 @@ def run_aggregator(
 ) -> None:
     """Serve until SIGTERM or SIGINT."""
     torch.set_num_threads(1)
+    raise_open_file_limit()
     processes = OptimizerProcesses()
     own_manifest = run.bundle.manifest
 

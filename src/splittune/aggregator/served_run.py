@@ -19,7 +19,7 @@ from splittune.ledger.records import RunState, Stream
 from splittune.ledger.run_state import RunLedger
 from splittune.monitoring import create_counters
 from splittune.protocol import aggregation
-from splittune.protocol.aggregation import VERSION_WAIT_SECONDS, AggregatorContact
+from splittune.protocol.aggregation import AggregatorContact
 from splittune.rpc.transport import Transport
 
 POLL_SECONDS = 0.1
@@ -107,12 +107,8 @@ class ServedRun:
             if feed.is_used and (contact := get_leader()):
                 request = aggregation.VersionRequest(self.run_id, stream, feed.number, False)
                 with contextlib.suppress(SplittuneError):
-                    if reply := await transport.send_request(
-                        contact,
-                        aggregation.VERSION_PATH,
-                        aggregation.encode_message(request),
-                        silence_seconds=VERSION_WAIT_SECONDS + 1,
-                    ):
+                    body = aggregation.encode_message(request)
+                    if reply := await transport.send_request(contact, aggregation.VERSION_PATH, body):
                         feed.publish_version(aggregation.decode_version(reply))
                     continue
             await asyncio.sleep(POLL_SECONDS)

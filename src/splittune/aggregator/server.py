@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import logging
 import random
 import time
@@ -39,7 +38,6 @@ from splittune.objects.opening import find_local_address, open_cache_stores
 from splittune.protocol import aggregation
 from splittune.protocol.aggregation import AggregatorContact
 from splittune.rpc.access import RunAccess
-from splittune.rpc.batching import CallBatcher
 from splittune.rpc.leader import LeaderClient
 from splittune.rpc.watermark import LedgerPosition, Watermark
 from splittune.run.reference_sweep import ReferenceSweep
@@ -50,8 +48,6 @@ RESIGNATION_SECONDS = 3.0
 BUSY_WRITER_SECONDS = 2.0
 MAX_CONTACT_AGE_SECONDS = 2.5
 PROBE_HOLD_SECONDS = 1.0
-RELAY_SENDER_COUNT = 3
-RELAY_INTERVAL_SECONDS = 0.1
 MIN_STALL_TIMEOUT_SECONDS = 10.0
 MAX_STALL_TIMEOUT_SECONDS = 600.0
 STALL_TIMEOUT_RATIO = 4
@@ -102,8 +98,6 @@ class AggregatorServer:
         self._history_number = watermark.history_number
         """Of the versions in `_runs`."""
         self._run_tasks: dict[ServedRun, asyncio.Task[None]] = {}
-        send_batch = functools.partial(self._leader.call_method, aggregation.CALL_OPERATIONS)
-        self._relay = CallBatcher(send_batch, RELAY_SENDER_COUNT, RELAY_INTERVAL_SECONDS)
         self._following = Following(self._leader, random.Random(), self._list_loaded_runs)
         self._retained_blobs = RetainedBlobs()
         self._resumption = Resumption(self._stores, watermark)
@@ -297,11 +291,7 @@ class AggregatorServer:
                     self._following.refused_probe_time = time.monotonic()
         self._resumption.record_watermark(position)
         leadership = self.leadership
-        is_for_leader = path not in (
-            aggregation.COMMIT_PATH,
-            aggregation.VERSION_PATH,
-            aggregation.CALL_OPERATIONS.path,
-        )
+        is_for_leader = path not in (aggregation.COMMIT_PATH, aggregation.VERSION_PATH)
         if leadership is not None:
             if leadership.check_watermark(position):
                 # A deposed leader lacks its successor's entries too.
@@ -315,9 +305,6 @@ class AggregatorServer:
             self._following.adopt_watermark(position)
         if path == aggregation.COMMIT_PATH:
             reply = await self._commit_submission(aggregation.decode_message(body, Submission))
-        elif path == aggregation.CALL_OPERATIONS.path and leadership is None:
-            calls = aggregation.decode_message(body, list[aggregation.EncodedCall])
-            reply = aggregation.encode_message(await asyncio.gather(*map(self._relay.send_call, calls)))
         elif path == aggregation.VERSION_PATH:
             request = aggregation.decode_message(body, aggregation.VersionRequest)
             reply = (

@@ -1,6 +1,5 @@
 """The MessagePack messages that aggregators answer (docs/reference/ledger.md)."""
 
-import hmac
 from dataclasses import dataclass
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -20,23 +19,16 @@ from splittune.ledger.records import (
 )
 from splittune.ledger.vectors import decode_compact_vector, encode_compact_vector
 
-COMMIT_PATH = "/v3/commit"
-VERSION_PATH = "/v3/version"
-LEDGER_PATH = "/v3/ledger/"
+COMMIT_PATH = "/v4/commit"
+VERSION_PATH = "/v4/version"
+LEDGER_PATH = "/v4/ledger/"
 """The name of an operation of the ledger follows."""
-POSITION_HEADER = "Log-Position"
-"""In a request and in its reply, the sender's watermark."""
-SHARD_HEADER = "From-Shard"
-"""Marks a shard's request. Aggregators and commands use the same paths."""
 VERSION_WAIT_SECONDS = 1.0
 """An aggregator answers a version request with no body if no newer version appears within this time."""
-READ_BUFFER_BYTES = 2**22
 
 Message = TypeVar("Message")
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
-EncodedCall = tuple[str, bytes]
-"""The name and the arguments of an operation of the ledger."""
 
 
 class AggregatorContact(msgspec.Struct, frozen=True):
@@ -157,21 +149,17 @@ class Method(Generic[Request, Reply]):
     reply_type: Any
 
 
-CONFIRM_LEADERSHIP = Method[None, None]("/v3/confirm-leadership", None, None)
-RENEW_SHARD = Method[ShardReport | None, Renewal]("/v3/renew-shard", ShardReport | None, Renewal)
+CONFIRM_LEADERSHIP = Method[None, None]("/v4/confirm-leadership", None, None)
+RENEW_SHARD = Method[ShardReport | None, Renewal]("/v4/renew-shard", ShardReport | None, Renewal)
 """Without a report, it only reads."""
-RELEASE_SHARD = Method[ShardReport, None]("/v3/release-shard", ShardReport, None)
-DRAIN_SHARD = Method[tuple[CommandOrder, str], bytes]("/v3/drain-shard", tuple[CommandOrder, str], bytes)
+RELEASE_SHARD = Method[ShardReport, None]("/v4/release-shard", ShardReport, None)
+DRAIN_SHARD = Method[tuple[CommandOrder, str], bytes]("/v4/drain-shard", tuple[CommandOrder, str], bytes)
 """Takes a shard's ID, and replies as `run_in_order` does."""
 RENEW_AGGREGATOR = Method[AggregatorReport, AggregatorRenewal](
-    "/v3/renew-aggregator", AggregatorReport, AggregatorRenewal
+    "/v4/renew-aggregator", AggregatorReport, AggregatorRenewal
 )
-CALL_OPERATIONS = Method[list[EncodedCall], list[bytes | None]](
-    "/v3/call-operations", list[EncodedCall], list[bytes | None]
-)
-"""A follower answers it too, through the leader. The calls are independent. One that fails has None."""
-READ_BLOBS = Method[list[str], list[bytes]]("/v3/read-blobs", list[str], list[bytes])
-WRITE_BLOBS = Method[list[bytes], list[str]]("/v3/write-blobs", list[bytes], list[str])
+READ_BLOBS = Method[list[str], list[bytes]]("/v4/read-blobs", list[str], list[bytes])
+WRITE_BLOBS = Method[list[bytes], list[str]]("/v4/write-blobs", list[bytes], list[str])
 METHODS: dict[str, Method[Any, Any]] = {
     method.path: method
     for method in (
@@ -180,7 +168,6 @@ METHODS: dict[str, Method[Any, Any]] = {
         RELEASE_SHARD,
         DRAIN_SHARD,
         RENEW_AGGREGATOR,
-        CALL_OPERATIONS,
         READ_BLOBS,
         WRITE_BLOBS,
     )
@@ -211,11 +198,6 @@ class _VersionReply(msgspec.Struct, frozen=True):
     digest: bytes
     canonical: bytes
     weights: bytes
-
-
-def build_authorization(signing_key: bytes, contact: AggregatorContact) -> str:
-    """Return the `Authorization` header. It takes both the deployment's key and access to the store."""
-    return "Bearer " + hmac.digest(signing_key, b"aggregator" + contact.access_token, "sha256").hex()
 
 
 def encode_address(contact: AggregatorContact) -> str:

@@ -43,7 +43,9 @@ class _CommandConnection(StandaloneConnection):
         self._access = access
         self._resources = resources
         self._is_read_only = is_read_only
-        self._transport = Transport(access.signing_key, Watermark())
+        self._transport = Transport(
+            access.signing_key, Watermark(), silence_timeout_seconds=access.store.timeout_seconds
+        )
         self._leader: AggregatorContact | None = None
         self._silent_epoch = ""
         self._next_probe_time = 0.0
@@ -99,13 +101,7 @@ class _CommandConnection(StandaloneConnection):
     ) -> Any:
         path, body = aggregation.LEDGER_PATH + operation.name, operation.encode_arguments(run_id, args)
         try:
-            reply = await self._transport.send_request(
-                contact,
-                path,
-                body,
-                silence_seconds=self._access.store.timeout_seconds,
-                exchanges_watermarks=False,
-            )
+            reply = await self._transport.send_request(contact, path, body, exchanges_watermarks=False)
         except (ObjectLostError, StaleBlobError):
             raise
         except (StoreUnavailableError, LedgerRollbackError) as error:

@@ -70,16 +70,15 @@ class LeaderClient:
         self.client_count = 1
         self._open_stores = open_stores
         self._search: asyncio.Task[None] | None = None
-        self._probes: dict[AggregatorContact, asyncio.Task[None]] = {}
         self._attempts: set[asyncio.Timeout] = set()
         self._reply_count = 0
         self._failure: Exception = StoreUnavailableError("no aggregator runs")
         self._rollback: Exception | None = None
 
     async def close(self) -> None:
-        for task in filter(None, (self._search, *self._probes.values())):
-            task.cancel()
-            await asyncio.wait([task])
+        if self._search:
+            self._search.cancel()
+            await asyncio.wait([self._search])
         await self.transport.close()
 
     async def call_method(
@@ -179,27 +178,14 @@ class LeaderClient:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             if contact == self.leader and self._reply_count > reply_count:
                 return contact
-            if contact == self.leader and self._attempts:
-                # A request in progress serves as the probe, which would cost a slow leader a handshake.
-                continue
-            if contact not in self._probes:
-                self._probes[contact] = suppress_exception_log(asyncio.create_task(self._send_probe(contact)))
-            # A probe outlasts the search, because cancelling it would close its connection.
-            await asyncio.wait([probe := self._probes[contact]])
             try:
-                probe.result()
+                async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                    await self.transport.call_method(contact, aggregation.CONFIRM_LEADERSHIP, None)
                 return contact
             except (StoreUnavailableError, LedgerRollbackError) as error:
                 self._record_failure(error)
             except TimeoutError:
                 pass
-
-    async def _send_probe(self, contact: AggregatorContact) -> None:
-        try:
-            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                await self.transport.call_method(contact, aggregation.CONFIRM_LEADERSHIP, None)
-        finally:
-            del self._probes[contact]
 
     async def _watch_store(self, known: set[AggregatorContact]) -> AggregatorContact:
         """Return a leader that is not in `known`."""

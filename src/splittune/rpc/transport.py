@@ -1,10 +1,9 @@
-"""One HTTPS request to one aggregator."""
+"""Requests to one aggregator at a time, with the exchange of watermarks."""
 
-import errno
+import asyncio
 import functools
-import io
 
-import aiohttp
+import msgspec
 
 from splittune.errors import (
     ConfigurationError,
@@ -22,11 +21,19 @@ from splittune.errors import (
 from splittune.ledger.vectors import DamagedWeightsError
 from splittune.protocol import aggregation
 from splittune.protocol.aggregation import AggregatorContact, ErrorReply, Method, Reply, Request
-from splittune.rpc.watermark import Watermark, decode_position, encode_position
+from splittune.rpc.connection import ClientConnection
+from splittune.rpc.framing import RequestHead, build_preamble
+from splittune.rpc.watermark import Watermark
 
-ERROR_STATUS = 422
-MAX_CONNECTION_COUNT = 256
-"""To one aggregator. Each request in progress needs its own."""
+SILENCE_TIMEOUT_SECONDS = 2.0
+"""A lost connection is replaced before a shard's view expires."""
+_CHANNEL_INDICES = {
+    aggregation.COMMIT_PATH: 1,
+    aggregation.VERSION_PATH: 2,
+    aggregation.READ_BLOBS.path: 3,
+    aggregation.WRITE_BLOBS.path: 3,
+}
+"""Each channel has its own connection, so that vectors delay neither renewals nor receipts."""
 _ERROR_TYPES: dict[str, type[SplittuneError]] = {
     error_type.__name__: error_type
     for error_type in (
@@ -38,23 +45,34 @@ _ERROR_TYPES: dict[str, type[SplittuneError]] = {
 """The classes that a reply preserves. Subclasses come first."""
 
 
-class AggregatorGoneError(StoreUnavailableError):
-    """The aggregator's host has answered that no process, or another one, listens on its port."""
-
-
 class Transport:
     """Use it on one event loop. After StoreUnavailableError, a request's outcome is unknown."""
 
-    def __init__(self, signing_key: bytes, watermark: Watermark, *, is_shard: bool = False) -> None:
+    def __init__(
+        self,
+        signing_key: bytes,
+        watermark: Watermark,
+        *,
+        is_shard: bool = False,
+        silence_timeout_seconds: float = SILENCE_TIMEOUT_SECONDS,
+    ) -> None:
         self.watermark = watermark
-        self._sender_headers = {aggregation.SHARD_HEADER: "1"} if is_shard else {}
+        self._is_shard = is_shard
         self._signing_key = signing_key
-        self._session: aiohttp.ClientSession | None = None
+        self._silence_timeout_seconds = silence_timeout_seconds
+        self._connections: dict[tuple[AggregatorContact, int], ClientConnection] = {}
 
     async def close(self) -> None:
-        if self._session is not None:
-            await self._session.close()
-            self._session = None
+        connections = list(self._connections.values())
+        for connection in connections:
+            connection.close_connection(StoreUnavailableError("the aggregators' client is closed"))
+        if connections:
+            await asyncio.wait([connection.connect_task for connection in connections])
+
+    def get_silent_seconds(self, contact: AggregatorContact, path: str) -> float:
+        """Return for how long requests to `path` have had neither a reply nor a heartbeat."""
+        connection = self._connections.get((contact, _CHANNEL_INDICES.get(path, 0)))
+        return connection.silent_seconds if connection else 0.0
 
     async def call_method(
         self, contact: AggregatorContact, method: Method[Request, Reply], request: Request
@@ -63,85 +81,45 @@ class Transport:
         return aggregation.decode_message(body, method.reply_type)
 
     async def send_request(
-        self,
-        contact: AggregatorContact,
-        path: str,
-        body: bytes,
-        *,
-        silence_seconds: float | None = None,
-        exchanges_watermarks: bool = True,
+        self, contact: AggregatorContact, path: str, body: bytes, *, exchanges_watermarks: bool = True
     ) -> bytes:
-        """Return the reply's body. Without `silence_seconds`, the caller must limit the wait.
+        """Return the reply's body. It waits for as long as the aggregator sends heartbeats.
 
         An aggregator that may have another store gets no watermark.
         """
-        if not contact.url.startswith("https://"):
-            # aiohttp would ignore the fingerprint, and send the token and the sums unencrypted.
-            raise StoreUnavailableError(
-                f"an aggregator's url is {contact.url!r}; it must start with https://"
+        key = contact, _CHANNEL_INDICES.get(path, 0)
+        if (connection := self._connections.get(key)) is None:
+            preamble, on_close = (
+                build_preamble(self._signing_key, contact),
+                functools.partial(self._connections.pop, key),
             )
-        if self._session is None:
-            connector = aiohttp.TCPConnector(limit=0, limit_per_host=MAX_CONNECTION_COUNT)
-            self._session = aiohttp.ClientSession(
-                connector=connector, read_bufsize=aggregation.READ_BUFFER_BYTES
-            )
-        position = self.watermark.position if exchanges_watermarks else None
+            connection = ClientConnection(contact, preamble, self._silence_timeout_seconds, on_close)
+            self._connections[key] = connection
         history_number = self.watermark.history_number
-        try:
-            async with self._session.post(
-                contact.url + path,
-                data=io.BytesIO(body) if len(body) > 2**16 else body,
-                headers={
-                    "Authorization": aggregation.build_authorization(self._signing_key, contact),
-                    aggregation.POSITION_HEADER: encode_position(position),
-                    **self._sender_headers,
-                },
-                ssl=_get_fingerprint(contact.certificate_digest),
-                allow_redirects=False,
-                timeout=aiohttp.ClientTimeout(sock_connect=silence_seconds, sock_read=silence_seconds),
-            ) as response:
-                reply = await response.read()
-        except (aiohttp.ClientError, OSError) as error:
-            detail = str(error) or type(error).__name__
-            error_type = AggregatorGoneError if _is_process_gone(error) else StoreUnavailableError
-            raise error_type(f"the aggregator at {contact.url} is unreachable: {detail}") from None
-        if response.status == ERROR_STATUS:
-            if not isinstance(reply_error := _decode_error(reply), HistoryChangedError):
-                raise reply_error
-            if history_number == self.watermark.history_number:
+        request_head = RequestHead(
+            path, self.watermark.position if exchanges_watermarks else None, self._is_shard
+        )
+        head, reply = await connection.send_request(msgspec.msgpack.encode(request_head), body)
+        is_same_history = history_number == self.watermark.history_number
+        if head.error:
+            if not isinstance(error := _decode_error(head.error), HistoryChangedError):
+                raise error
+            if is_same_history:
                 self.watermark.forget_history()
-            raise NotLeaderError(str(reply_error))
-        if not response.ok:
-            detail = reply.decode(errors="replace")
-            raise StoreUnavailableError(
-                f"the aggregator at {contact.url} answered {response.status}: {detail}"
-            )
-        if exchanges_watermarks and history_number == self.watermark.history_number:
-            self.watermark.record_position(decode_position(response.headers[aggregation.POSITION_HEADER]))
+            raise NotLeaderError(str(error))
+        if exchanges_watermarks and is_same_history:
+            self.watermark.record_position(head.position)
         return reply
 
 
-def encode_error(error: SplittuneError) -> bytes:
-    """Return the body of a reply with `ERROR_STATUS`."""
+def encode_error(error: SplittuneError) -> ErrorReply:
     if isinstance(error, RefusalError):
-        return aggregation.encode_message(ErrorReply("", error.detail, error.code))
+        return ErrorReply("", error.detail, error.code)
     name = next(name for name, error_type in _ERROR_TYPES.items() if isinstance(error, error_type))
-    return aggregation.encode_message(ErrorReply(name, str(error)))
+    return ErrorReply(name, str(error))
 
 
-def _decode_error(body: bytes) -> SplittuneError:
-    reply = aggregation.decode_message(body, ErrorReply)
+def _decode_error(reply: ErrorReply) -> SplittuneError:
     if reply.refusal_code is not None:
         return RefusalError(reply.refusal_code, reply.message)
     return _ERROR_TYPES.get(reply.type_name, SplittuneError)(reply.message)
-
-
-def _is_process_gone(error: Exception) -> bool:
-    is_refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
-    return is_refused or isinstance(error, aiohttp.ServerFingerprintMismatch)
-
-
-@functools.lru_cache(maxsize=256)
-def _get_fingerprint(certificate_digest: bytes) -> aiohttp.Fingerprint:
-    """aiohttp reuses a connection only for the same instance."""
-    return aiohttp.Fingerprint(certificate_digest)

@@ -34,14 +34,6 @@ class LedgerPosition(LogPosition, frozen=True):
         return LedgerPosition(entry.index, entry.epoch, entry.digest, self.generation)
 
 
-def encode_position(position: LedgerPosition | None) -> str:
-    return msgspec.json.encode(position).decode()
-
-
-def decode_position(text: str) -> LedgerPosition | None:
-    return msgspec.json.decode(text, type=LedgerPosition | None)
-
-
 def read_watermark(path: Path, log_id: bytes) -> LedgerPosition | None:
     """Return None for a file that is missing, damaged or of another log, which must not halt this one."""
     with contextlib.suppress(OSError, *DECODE_ERRORS):

@@ -1,7 +1,6 @@
-"""A shard's requests that any aggregator answers: commits, versions and relayed calls."""
+"""A shard's requests that any aggregator answers: commits and versions."""
 
 import asyncio
-import contextlib
 import math
 import time
 from collections.abc import Sequence
@@ -21,15 +20,17 @@ MIN_SPARING_AGGREGATOR_COUNT = 3
 """With so many, and with more shards than they are meant for, shards send the leader none of this."""
 NEW_LEADER_SECONDS = 5.0
 """A new leader lists no follower at first, so a large fleet keeps the known ones for this long."""
-MIN_HEDGE_SECONDS = 0.25
+SILENCE_HEDGE_SECONDS = 0.5
+"""A submission also goes to another aggregator once the first one has sent no heartbeat for this long."""
+MIN_HEDGE_SECONDS = 1.0
 HEDGE_LATENCY_RATIO = 4
-"""A submission also goes to another aggregator after this multiple of the mean latency."""
+"""The same after this multiple of the mean latency. The cause is then more often the leader or the store."""
 MAX_HEDGE_FACTOR = 16
 MAX_CONCURRENT_ATTEMPT_COUNT = 2
 AVERAGED_COMMIT_COUNT = 16
 DEMOTION_SECONDS = 5.0
 """An aggregator that has failed, or that another one has overtaken, is the last choice for this long."""
-SILENCE_SECONDS = aggregation.VERSION_WAIT_SECONDS + 1.0
+RANK_CHECK_SECONDS = 0.25
 RETRY_SECONDS = 0.1
 
 
@@ -45,11 +46,10 @@ class AggregatorClient:
         self._leader: AggregatorContact | None = None
         self._election_time = -math.inf
         self._is_large_fleet = False
-        self._mean_commit_seconds = MIN_HEDGE_SECONDS
-        """Until the first answer, a guess at which a distant store causes no hedging."""
+        self._mean_commit_seconds = 0.0
         self._averaged_count = 0
         self._hedge_factor = 1
-        """Each hedge doubles it. If the leader is slow, duplicates make every group be summed repeatedly."""
+        """Each hedge doubles it. If the leader is slow, duplicates only add to its work."""
 
     def follow_membership(self, membership: Membership, shard_id: str) -> None:
         """Spread the shards evenly over the aggregators, and each aggregator's shards over the others."""
@@ -71,38 +71,6 @@ class AggregatorClient:
             contacts = [first, *contacts[rank % len(contacts) :], *contacts[: rank % len(contacts)]]
         self._demotion_times = {key: self._demotion_times.get(key, -math.inf) for key in contacts}
 
-    async def relay_calls(self, calls: list[aggregation.EncodedCall]) -> list[bytes | None]:
-        """Call through the first aggregator. A slow or new leader must not get all shards' calls directly."""
-        method, failure = aggregation.CALL_OPERATIONS, "no aggregator answered"
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(2 * self._timeout_seconds):
-                while True:
-                    try:
-                        if reply := await self._send_to_first(method.path, calls):
-                            return aggregation.decode_message(reply, method.reply_type)
-                    except (StoreUnavailableError, LedgerRollbackError) as error:
-                        failure = str(error)
-                        await asyncio.sleep(MIN_HEDGE_SECONDS)
-        raise StoreUnavailableError(failure)
-
-    async def _send_to_first(
-        self, path: str, request: object, silence_seconds: float | None = None
-    ) -> bytes | None:
-        """Return None once another aggregator ranks first."""
-        contact, body = self._rank_aggregators()[0], aggregation.encode_message(request)
-        reply = self._transport.send_request(contact, path, body, silence_seconds=silence_seconds)
-        task = suppress_exception_log(asyncio.create_task(reply))
-        try:
-            while not (await asyncio.wait([task], timeout=MIN_HEDGE_SECONDS))[0]:
-                if self._rank_aggregators()[0] != contact:
-                    return None
-            return task.result()
-        except (StoreUnavailableError, LedgerRollbackError) as error:
-            self._record_failure(contact, error)
-            raise
-        finally:
-            task.cancel()
-
     async def commit_submission(self, submission: Submission) -> list[Outcome | None]:
         """Return the first answer of any aggregator. The updates' keys make a second commit a duplicate."""
         body = aggregation.encode_message(submission)
@@ -114,6 +82,10 @@ class AggregatorClient:
         try:
             async with asyncio.timeout(self._timeout_seconds):
                 while True:
+                    for contact in attempts.values():
+                        silent_seconds = self._transport.get_silent_seconds(contact, aggregation.COMMIT_PATH)
+                        if silent_seconds > SILENCE_HEDGE_SECONDS:
+                            self._demote_aggregator(contact)
                     count = MAX_CONCURRENT_ATTEMPT_COUNT if time.monotonic() >= hedge_time else 1
                     contacts = self._rank_aggregators()[:count]
                     for contact in [item for item in contacts if item not in attempts.values()][:1]:
@@ -146,14 +118,25 @@ class AggregatorClient:
         self, run_id: bytes, stream: Stream, held_number: int
     ) -> AdapterVersion | None:
         """Return a version with a higher number, or None if none came soon."""
+        contact = self._rank_aggregators()[0]
         request = aggregation.VersionRequest(run_id, stream, held_number, self._rounds_weights)
+        reply = self._transport.send_request(
+            contact, aggregation.VERSION_PATH, aggregation.encode_message(request)
+        )
+        task = suppress_exception_log(asyncio.create_task(reply))
         try:
-            reply = await self._send_to_first(aggregation.VERSION_PATH, request, SILENCE_SECONDS)
-            return aggregation.decode_version(reply) if reply else None
-        except (RunNotFoundError, StoreUnavailableError, LedgerRollbackError):
+            while not (await asyncio.wait([task], timeout=RANK_CHECK_SECONDS))[0]:
+                if self._rank_aggregators()[0] != contact:
+                    return None
+            return aggregation.decode_version(task.result()) if task.result() else None
+        except (RunNotFoundError, StoreUnavailableError, LedgerRollbackError) as error:
             # A follower may not have read the run's creation yet.
+            if not isinstance(error, RunNotFoundError):
+                self._record_failure(contact, error)
             await asyncio.sleep(RETRY_SECONDS)
             return None
+        finally:
+            task.cancel()
 
     def _record_answer(
         self, contacts: Sequence[AggregatorContact], winner: AggregatorContact, start_time: float
@@ -167,7 +150,7 @@ class AggregatorClient:
             self._demote_aggregator(contact)
 
     def _record_failure(self, contact: AggregatorContact, error: BaseException | None) -> None:
-        """All followers refuse during an election. A change of rank cancels requests, and so connections."""
+        """All followers refuse during an election."""
         if not (self._is_large_fleet and isinstance(error, NotLeaderError)):
             self._demote_aggregator(contact)
 

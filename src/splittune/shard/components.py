@@ -32,7 +32,7 @@ from splittune.shard.run_loader import RunLoader
 from splittune.shard.run_registry import RunRegistry
 from splittune.shard.served_run import ServedRun, SharedServices
 from splittune.shard.step.worker_pool import WorkerThreads
-from splittune.shard.store_client import StoreClient, create_call_batcher
+from splittune.shard.store_client import StoreClient
 
 
 class ShardComponents:
@@ -57,7 +57,7 @@ class ShardComponents:
         )
         self._tracker: DeploymentTracker = DeploymentTracker(
             shard_id,
-            StoreClient(self._leader, batcher=create_call_batcher(aggregators)),
+            StoreClient(self._leader),
             aggregators,
             self.references.apply_revocations,
             keyring.apply_rotations,

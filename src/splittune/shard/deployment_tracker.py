@@ -14,13 +14,11 @@ from splittune.errors import (
     LedgerRollbackError,
     RefusalCode,
     RefusalError,
-    SplittuneError,
     StoreUnavailableError,
 )
-from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
 from splittune.ledger.operations.deployment import halt_generation
-from splittune.ledger.records import DeploymentView, RunState, RunView
+from splittune.ledger.records import DeploymentView, RunView
 from splittune.ledger.rotations import Rotation
 from splittune.protocol import aggregation
 from splittune.protocol.aggregation import Membership, Renewal, ShardReport
@@ -37,8 +35,6 @@ MAX_FLEET_REFRESHES_PER_SECOND = 200
 MIN_REFRESH_SECONDS = 0.02
 """Between two renewals that `refresh_view` requests."""
 MAX_VIEW_AGE_SECONDS = 4.0
-SLOW_RENEWAL_SECONDS = 1.5
-"""After this time without a reply, a renewal is sent again, since its connection may be lost."""
 REVOCATION_PAGE_SIZE = 10_000
 
 logger = logging.getLogger(__name__)
@@ -76,7 +72,6 @@ class DeploymentTracker:
         self._revocation_count = 0
         self._view_time = -math.inf
         """When the last successful renewal began."""
-        self._was_renewal_fast = False
         self._halt_reason: str | None = None
         self._lost_log_reason: str | None = None
         """Why no aggregator can load the log. Unlike a halt, this ends if the store returns intact."""
@@ -172,7 +167,6 @@ class DeploymentTracker:
                 if self._lost_log_reason is None:
                     logger.error("ledger_rollback: %s", error)
                 self._lost_log_reason = str(error)
-            self._was_renewal_fast = not has_failed and time.monotonic() < start_time + SLOW_RENEWAL_SECONDS
             self.outage.update_outage()
             self._renewed.set()
             self._renewed.clear()
@@ -192,12 +186,10 @@ class DeploymentTracker:
         leader = self.store.leader
         if report is not None:
             report = replace(report, membership_number=self.shard_list.membership_number)
-        renewal = await self._send_renewal(report)
+        renewal = await leader.call_method(aggregation.RENEW_SHARD, report, MAX_VIEW_AGE_SECONDS)
         view, membership = renewal.view, renewal.membership
         self.shard_list.apply_membership(membership, renewal.run_shards)
-        # A halted log's leader advances no watermark, so followers may refuse to relay this shard's calls.
-        is_halted = view.halt_reason or {run.run_state for run in view.runs.values()} == {RunState.HALTED}
-        leader.aggregators, leader.client_count = membership.aggregators, 1 if is_halted else self.shard_count
+        leader.aggregators, leader.client_count = membership.aggregators, self.shard_count
         leases = tuple(self.shard_list.leases.values())
         self.aggregators.follow_membership(Membership(leases, membership.aggregators), self.shard_id)
         if view.generation > self._generation:
@@ -224,27 +216,6 @@ class DeploymentTracker:
             self._on_outage_end()
         self.view, self._view_time = view, start_time
         return renewal
-
-    async def _send_renewal(self, report: ShardReport | None) -> Renewal:
-        """A leader that is new, or was already slow, gets no second copy, which may cost it a handshake."""
-        leader, contact = self.store.leader, self.store.leader.leader
-        renewals: list[Renewal] = []
-
-        async def send_first_copy() -> None:
-            renewals.append(await leader.call_method(aggregation.RENEW_SHARD, report, MAX_VIEW_AGE_SECONDS))
-
-        async def send_second_copy() -> None:
-            await asyncio.sleep(SLOW_RENEWAL_SECONDS)
-            if self._was_renewal_fast and contact is not None and contact == leader.leader:
-                with contextlib.suppress(SplittuneError):
-                    renewals.append(
-                        await leader.transport.call_method(contact, aggregation.RENEW_SHARD, report)
-                    )
-                    return
-            await asyncio.Future()
-
-        await run_until_first_ends(send_first_copy(), send_second_copy())
-        return renewals[0]
 
     def _adopt_generation(self, view: DeploymentView) -> None:
         """The operator has accepted the log as it is, after a loss."""

@@ -17,18 +17,16 @@ from splittune.errors import (
 from splittune.ledger.client import Ledger
 from splittune.ledger.operations import Operation
 from splittune.protocol import aggregation
-from splittune.rpc.batching import CallBatcher
 from splittune.rpc.leader import LeaderClient
-from splittune.shard.aggregator_client import AggregatorClient
 from splittune.shard.refusals import build_retryable_refusal
 
 MAX_PENDING_CALLS = 1024
 MAX_CONCURRENT_CALLS = 32
-"""Fewer than a transport's connections, so that phones' requests cannot delay a renewal or a commit."""
+"""It bounds the leader's queue, and so the time for which it may work on a call that has timed out."""
+MAX_QUEUED_TIME_FRACTION = 0.7
+"""Of the timeout. Under overload, a call that started later would only time out at the leader."""
 MAX_UNBATCHED_SHARD_COUNT = 12
-"""In a larger fleet, the calls go in batches to the shard's aggregator."""
-MAX_CONCURRENT_BATCHES = 2
-TARGET_BATCH_SECONDS = 2.0
+"""In a larger fleet, a check-in avoids the renewals that it can."""
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -37,7 +35,6 @@ Result = TypeVar("Result")
 @dataclass
 class _CallQueue:
     free_calls: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_CALLS))
-    repeat_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     pending_count: int = 0
     executor: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(1, "ledger"))
 
@@ -46,14 +43,12 @@ class _CallQueue:
 class StoreClient:
     """Bounds the calls that phones' requests cause, and turns the ledger's errors into refusals.
 
-    A call returns, or raises RefusalError, within `timeout_seconds`. One that waits for that long never runs.
+    A call returns, or raises RefusalError, within `timeout_seconds`.
     """
 
     leader: LeaderClient
     run_id: bytes = b""
     """The deployment's operations need none."""
-    batcher: CallBatcher | None = None
-    """From `create_call_batcher`."""
     _queue: _CallQueue = field(default_factory=_CallQueue)
 
     def select_run(self, run_id: bytes) -> "StoreClient":
@@ -67,24 +62,16 @@ class StoreClient:
     async def call_ledger(
         self, operation: Operation[Parameters, Result], *arguments: Parameters.args, **_: Parameters.kwargs
     ) -> Result:
-        if self.batcher is None or self.leader.client_count <= MAX_UNBATCHED_SHARD_COUNT:
-            async with self._admit_call(), self._queue.free_calls:
-                return await self.leader.call_operation(operation, self.run_id, *arguments)
         async with self._admit_call():
-            body = operation.encode_arguments(self.run_id, arguments)
-            if reply := await self.batcher.send_call((operation.name, body)):
-                return operation.decode_result(reply)
-            # Only the leader's own reply has the error.
-            async with self._queue.repeat_lock:
-                return await self.leader.call_operation(operation, self.run_id, *arguments)
+            return await self.leader.call_operation(operation, self.run_id, *arguments)
 
     async def call_method(self, method: aggregation.Method[Any, Result], request: object) -> Result:
-        async with self._admit_call(), self._queue.free_calls:
+        async with self._admit_call():
             return await self.leader.call_method(method, request)
 
     async def run_with_ledger(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """Call `function(ledger, *arguments)` in a thread, for the methods that transfer vectors or lists."""
-        async with self._admit_call(), self._queue.free_calls:
+        async with self._admit_call():
             call = self._queue.executor.submit(function, self.create_ledger(), *arguments)
             return await asyncio.wrap_future(call)
 
@@ -94,8 +81,14 @@ class StoreClient:
             raise build_retryable_refusal(RefusalCode.OVERLOADED, "too many calls wait for the store")
         self._queue.pending_count += 1
         try:
-            async with asyncio.timeout(self.leader.timeout_seconds):
-                yield
+            start_time, timeout_seconds = asyncio.get_running_loop().time(), self.leader.timeout_seconds
+            async with asyncio.timeout(MAX_QUEUED_TIME_FRACTION * timeout_seconds):
+                await self._queue.free_calls.acquire()
+            try:
+                async with asyncio.timeout_at(start_time + timeout_seconds):
+                    yield
+            finally:
+                self._queue.free_calls.release()
         except (StoreUnavailableError, TimeoutError) as error:
             raise build_retryable_refusal(RefusalCode.STORE_UNAVAILABLE) from error
         except LedgerRollbackError as error:
@@ -104,10 +97,6 @@ class StoreClient:
             raise RefusalError(RefusalCode.RUN_CLOSED, str(error)) from error
         finally:
             self._queue.pending_count -= 1
-
-
-def create_call_batcher(aggregators: AggregatorClient) -> CallBatcher:
-    return CallBatcher(aggregators.relay_calls, MAX_CONCURRENT_BATCHES, target_seconds=TARGET_BATCH_SECONDS)
 
 
 class _LeaderConnection:
