@@ -8,12 +8,18 @@ from safetensors.torch import load_file, save_file
 from splittune.config.model import ComputeSettings, ModelSettings
 from splittune.model import head as head_module
 from splittune.model import weights
-from splittune.model.backend import use_threads
+from splittune.model.backend import Backend, use_threads
 from splittune.model.batch import build_token_batch
 from splittune.model.parts import PhoneModel
 from splittune.model.spec import inspect_model
 from tests.model.reference import compute_relative_error, create_random_adapters, list_labels
 from tests.tiny_models import create_random_samples, create_tiny_model
+
+
+@pytest.fixture(autouse=True, params=[False, True], ids=["tiled", "fused"])
+def select_softmax(request, monkeypatch):
+    is_fused = property(lambda backend: request.param and backend.matrix_dtype is torch.float32)
+    monkeypatch.setattr(Backend, "fuses_softmax", is_fused)
 
 
 @pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-4), ("bfloat16", 0.01)])

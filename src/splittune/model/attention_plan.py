@@ -1,5 +1,6 @@
 """How the rows of a batch are arranged for attention. One plan serves every block of a pass."""
 
+import bisect
 from dataclasses import dataclass
 
 import numpy as np
@@ -50,25 +51,19 @@ def count_padded_rows(layout: PassLayout, architecture: Architecture) -> int:
 
 
 def pack_samples(layout: BatchLayout, min_bin_width: int = 0) -> tuple[list[int], int, int]:
-    """Pack by first-fit decreasing. Return each sample's first flat slot, the bin count and their width."""
+    """Pack by best-fit decreasing. Return each sample's first flat slot, the bin count and their width."""
     row_counts = layout.sample_row_counts
     bin_width = round_up(max(1 + max(row_counts), min_bin_width), _BIN_WIDTH_MULTIPLE)
     first_slots = [0] * len(row_counts)
-    used_counts: list[int] = []
-    bin_index = 0
-    previous_row_count = 0
+    bins: list[tuple[int, int]] = []
+    """The number of free slots and the first of them, in ascending order."""
     for sample_index in sorted(range(len(row_counts)), key=row_counts.__getitem__, reverse=True):
         row_count = row_counts[sample_index]
-        if row_count != previous_row_count:
-            bin_index = 0
-            previous_row_count = row_count
-        while bin_index < len(used_counts) and used_counts[bin_index] + row_count > bin_width:
-            bin_index += 1
-        if bin_index == len(used_counts):
-            used_counts.append(1)
-        first_slots[sample_index] = bin_index * bin_width + used_counts[bin_index]
-        used_counts[bin_index] += row_count
-    return first_slots, len(used_counts), bin_width
+        index = bisect.bisect(bins, (row_count,))
+        free_count, slot = bins.pop(index) if index < len(bins) else (bin_width - 1, index * bin_width + 1)
+        first_slots[sample_index] = slot
+        bisect.insort(bins, (free_count - row_count, slot + row_count))
+    return first_slots, len(bins), bin_width
 
 
 def plan_attention(layout: PassLayout, operations: Operations) -> AttentionPlan:
@@ -91,17 +86,19 @@ def plan_attention(layout: PassLayout, operations: Operations) -> AttentionPlan:
         layout.steps, packings, step_rows, step_bins, strict=True
     ):
         row_counts = np.array(step.sample_row_counts)
-        offsets = np.arange(step.row_count - 1) - np.repeat(np.cumsum(row_counts) - row_counts, row_counts)
+        offsets = np.arange(step.row_count - 1) - (row_counts.cumsum() - row_counts).repeat(row_counts)
         positions[rows][1:] = offsets + 1
-        row_slots[rows][1:] = np.repeat(first_slots, row_counts) + offsets
+        row_slots[rows][1:] = np.array(first_slots).repeat(row_counts) + offsets
         row_slots[rows] += bins.start * bin_width
         slot_rows[bins] = rows.start
     gradient_rows = np.full_like(slot_rows, row_count)
-    slot_rows.flat[row_slots[:row_count]] = gradient_rows.flat[row_slots[:row_count]] = np.arange(row_count)
+    used_slots = row_slots[:row_count]
+    slot_rows.ravel()[used_slots] = gradient_rows.ravel()[used_slots] = np.arange(row_count)
+    row_bins = row_slots // bin_width
 
     def index_slots(head_count: int) -> np.ndarray:
-        bins, columns = np.divmod(row_slots[:, None], bin_width)
-        return (bins * head_count + np.arange(head_count)) * bin_width + columns
+        first_indices = row_slots + row_bins * ((head_count - 1) * bin_width)
+        return first_indices[:, None] + np.arange(0, head_count * bin_width, bin_width)
 
     def move_indices(indices: np.ndarray) -> Array:
         return operations.upload_array(indices.ravel())
@@ -109,9 +106,9 @@ def plan_attention(layout: PassLayout, operations: Operations) -> AttentionPlan:
     head_counts = (architecture.head_count, *[architecture.key_value_head_count] * 2)
     input_indices = []
     input_gradient_indices = []
-    first_head = 0
+    first_head, slot_heads = 0, slot_rows * sum(head_counts)
     for head_count in head_counts:
-        input_indices.append(slot_rows * sum(head_counts) + first_head + np.arange(head_count)[:, None])
+        input_indices.append(slot_heads + np.arange(first_head, first_head + head_count)[:, None])
         input_gradient_indices.append(index_slots(head_count) + first_head * slot_rows.size)
         first_head += head_count
     slot_positions = operations.upload_array(positions[slot_rows])
@@ -157,4 +154,5 @@ def _build_mask(operations: Operations, slot_positions: Array) -> Array:
 
 def _build_rotation(operations: Operations, slot_positions: Array, frequencies: tuple[float, ...]) -> Array:
     angles = np.arange(slot_positions.shape[2], dtype=np.float32)[:, None] * np.array(frequencies, np.float32)
-    return operations.upload_array(np.cos(angles) + 1j * np.sin(angles))[slot_positions]
+    rotations = operations.upload_array(np.cos(angles) + 1j * np.sin(angles))
+    return operations.gather_rows(rotations, slot_positions.ravel()).reshape(*slot_positions.shape, -1)

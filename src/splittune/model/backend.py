@@ -33,6 +33,12 @@ class Backend:
     samples_softmax: bool = False
     """Replace the second product of a large head by a sum over sampled tokens."""
 
+    @property
+    def fuses_softmax(self) -> bool:
+        """Whether `FusedSoftmax` is faster for a narrow head. It holds the weight twice more."""
+        has_registers = torch.backends.cpu.get_cpu_capability() == "AVX512"
+        return self.packs_weights and self.matrix_dtype is torch.float32 and has_registers
+
 
 def select_backend(settings: ComputeSettings, allows_packing: bool = True) -> Backend:
     device = torch.device(settings.device)

@@ -7,10 +7,12 @@ import random
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
+import numpy as np
 import torch
 
 from splittune.model.backend import Backend, download_tensor, flush_denormals, upload_tensor
 from splittune.model.batch import BatchLayout, TokenBatch
+from splittune.model.fused_softmax import BLOCK_SIZE, GROUP_SIZE, FusedSoftmax
 from splittune.model.linear import (
     FrozenLinear,
     Int8Linear,
@@ -19,9 +21,11 @@ from splittune.model.linear import (
     is_int8_faster,
     pad_rows,
 )
+from splittune.model.logit_scans import find_aligned_tokens, sample_censored_tokens
 from splittune.model.loss import list_labels, subtract_label_terms
 from splittune.model.low_rank import factor_rows
 from splittune.model.operations import round_up
+from splittune.model.softmax_sampling import SoftmaxSampler, TileSample
 from splittune.model.task_pool import map_tasks
 from splittune.model.weights import Weights
 
@@ -33,8 +37,7 @@ _MAX_UNSHIFTED_LOGIT = 80
 """float32 and bfloat16 overflow at exp(88.7). The rest of the range is for the weight's entries."""
 _LOAD_ROW_COUNT = 1024
 _ENTROPY_ROW_COUNT = 32
-_QUANTILE_COUNT = 32
-_MIN_DISTANCE_RATIO = 0.2
+_MIN_NORM = 1e-8
 _SAMPLED_TILE_TOKEN_COUNT = 3072
 _MIN_SAMPLED_SIZE = 1 << 22
 """A smaller head's second product costs no more than sampling."""
@@ -95,6 +98,10 @@ class OutputHead:
             if self._sampled_weight is not None:
                 weight = self._sampled_weight[start : start + len(weight)].copy_(weight)
             self._tiles[start] = self._create_tile(start, weight, is_forward_only=is_sampled)
+        has_fused_shape = weights.architecture.is_narrow and shape[1] % GROUP_SIZE == 0 and not is_sampled
+        self._fused = (
+            self._fuse_softmax(self._read_rows) if backend.fuses_softmax and has_fused_shape else None
+        )
 
     def replace_logit_weights(self, weights: Weights) -> "OutputHead":
         """Return a head whose logits come from `weights`, while its gradient uses this head's rows.
@@ -109,6 +116,7 @@ class OutputHead:
             weight = self._read_tile_weight(read_rows, start)
             logit_tile = head._create_tile(start, weight, is_forward_only=True)
             head._tiles[start] = _MixedTile(logit_tile, self._tiles[start])
+        head._fused = self._fused and self._fuse_softmax(read_rows)
         return head
 
     def compute_logits(self, hidden: torch.Tensor) -> torch.Tensor:
@@ -149,26 +157,17 @@ class OutputHead:
         return float(losses.sum(dtype=torch.float64)), download_tensor(gradient)
 
     @flush_denormals()
-    def estimate_censored_gradient(self, hidden: torch.Tensor, min_losses: torch.Tensor) -> torch.Tensor:
+    def estimate_censored_gradient(self, hidden: np.ndarray, min_losses: np.ndarray) -> np.ndarray:
         """Return each row's gradient of `-log P(the label's loss exceeds min_loss)`, which needs no label."""
-        gradient = torch.zeros_like(hidden)
+        gradient = np.empty_like(hidden)
         for rows in self.iterate_row_chunks(len(hidden)):
-            log_probabilities = self.compute_logits(hidden[rows]).log_softmax(1)
-            is_likely = log_probabilities >= -min_losses[rows, None]
-            likely = log_probabilities.exp().mul_(is_likely)
-            unlikely = log_probabilities.masked_fill_(is_likely, torch.finfo(torch.float32).min).softmax(1)
-            difference = self._estimate_mean_rows(likely) - self._estimate_mean_rows(unlikely)
-            gradient[rows] = likely.sum(1, keepdim=True) * difference
+            logits = self._compute_logit_array(hidden[rows])
+            probabilities, token_ids = sample_censored_tokens(logits, min_losses[rows])
+            likely_rows, other_rows = self._read_row_array(token_ids).mean(2)
+            gradient[rows] = probabilities[:, None] * (likely_rows - other_rows)
         return gradient
 
-    def _estimate_mean_rows(self, token_weights: torch.Tensor) -> torch.Tensor:
-        """Average the weight's rows at evenly spaced quantiles of each row of `token_weights`."""
-        totals = token_weights.cumsum(1)
-        quantiles = (torch.arange(_QUANTILE_COUNT, dtype=torch.float32) + 0.5) / _QUANTILE_COUNT
-        token_ids = torch.searchsorted(totals, totals[:, -1:] * quantiles)
-        rows = self._read_rows(token_ids.clamp_(max=self._vocabulary_size - 1).flatten())
-        return rows.view(*token_ids.shape, -1).mean(1, dtype=torch.float32)
-
+    @np.errstate(all="ignore")
     def estimate_loss_sum(
         self,
         final_hidden: torch.Tensor,
@@ -184,8 +183,9 @@ class OutputHead:
         if entropies is None:
             rows = random.sample(range(1, layout.row_count), min(_ENTROPY_ROW_COUNT, layout.row_count) - 1)
             entropies = self.compute_prediction(final_hidden[[0, *rows]]).entropies
-        entropy_sum = layout.sample_count * entropies[0] + (layout.row_count - 1) * entropies[1:].mean()
-        products = (final_hidden * head_gradient).sum(1)
+        nats = entropies.numpy()
+        entropy_sum = layout.sample_count * nats[0] + (layout.row_count - 1) * nats[1:].mean()
+        products = np.einsum("ij,ij->i", final_hidden.numpy(), head_gradient.numpy())
         # The added labels are not among the batch's tokens.
         step = layout.parent or layout
         products[0] *= 1 - step.added_label_count / max(step.first_label_count, 1)
@@ -196,28 +196,40 @@ class OutputHead:
         return 2 * float(self._row_norms.max())
 
     @flush_denormals()
-    def compute_best_cosines(self, origins: torch.Tensor, directions: torch.Tensor) -> torch.Tensor:
+    @np.errstate(all="ignore")
+    def compute_best_cosines(self, origins: np.ndarray, directions: np.ndarray) -> np.ndarray:
         """Return how well each direction, and its opposite, points from its origin to some row of the weight.
 
         The arguments are [row_count, hidden_size], with a few rows. The result is [2, row_count].
         """
-        centered_origins = origins - self._mean_row.cpu()
-        origin_logits, products = self.compute_logits(torch.cat([centered_origins, directions])).chunk(2)
-        products.sub_((centered_origins * directions).sum(1, keepdim=True))
-        squared_norms = self._row_norms.square() + centered_origins.square().sum(1, keepdim=True)
-        # Rounding dominates the distance to a row that nearly equals the origin.
-        distances = squared_norms.sub(origin_logits, alpha=2).maximum(_MIN_DISTANCE_RATIO**2 * squared_norms)
-        scores = products.mul_(distances.rsqrt_())
-        token_ids = torch.cat([scores.argmax(1), scores.argmin(1)])
-        offsets = self._read_rows(token_ids).float().cpu().view(2, *origins.shape) - origins
-        return torch.cosine_similarity(offsets, torch.stack([directions, -directions]), dim=2)
+        centered_origins = origins - self._mean_row.cpu().numpy()
+        logits = self._compute_logit_array(np.concatenate([centered_origins, directions]))
+        token_ids = find_aligned_tokens(centered_origins, directions, logits, self._row_norms)
+        offsets = self._read_row_array(token_ids) - origins
+        offset_norms, norms = (
+            np.sqrt(np.vecdot(rows, rows)).clip(_MIN_NORM) for rows in (offsets, directions)
+        )
+        return np.vecdot(offsets, directions) / (offset_norms * norms) * [[1], [-1]]
 
     @functools.cached_property
-    def _row_norms(self) -> torch.Tensor:
+    def _row_norms(self) -> np.ndarray:
         """Of the centered weight."""
         sections = torch.arange(self._vocabulary_size).split(_LOAD_ROW_COUNT)
         mean_row = self._mean_row.cpu()
-        return torch.cat([(self._read_rows(ids).float().cpu() - mean_row).norm(dim=1) for ids in sections])
+        norms = [(self._read_rows(ids).float().cpu() - mean_row).norm(dim=1) for ids in sections]
+        return torch.cat(norms).numpy()
+
+    def _compute_logit_array(self, hidden: np.ndarray) -> np.ndarray:
+        return np.ascontiguousarray(self.compute_logits(torch.from_numpy(hidden)).numpy())
+
+    def _read_row_array(self, token_ids: np.ndarray) -> np.ndarray:
+        rows = self._read_rows(torch.from_numpy(token_ids.ravel()))
+        return rows.to("cpu", torch.float32).numpy().reshape(*token_ids.shape, -1)
+
+    def _fuse_softmax(self, read_logit_rows: RowReader) -> FusedSoftmax:
+        token_ids = torch.arange(self._vocabulary_size)
+        weights = (read(token_ids).float() - self._mean_row for read in (read_logit_rows, self._read_rows))
+        return FusedSoftmax(*(weight.numpy() for weight in weights))
 
     def _create_tile(self, first_token_id: int, weight: torch.Tensor, is_forward_only: bool) -> Linear:
         """Also add the tile's entry of `_int8_tiles`."""
@@ -242,6 +254,8 @@ class OutputHead:
         A row's logits have mean 0, so the sum of their exponentials cannot underflow. It rarely overflows,
         and only then is the row's largest logit computed and subtracted.
         """
+        if self._fused is not None:
+            return hidden, *_reduce_in_parts(self._fused, hidden.numpy())
         backend = self._backend
         row_count = len(hidden)
         padded_row_count = round_up(row_count, self._row_multiple)
@@ -287,9 +301,6 @@ class OutputHead:
         compute_tile_logits: Callable[[int], torch.Tensor],
     ) -> tuple[torch.Tensor, torch.Tensor]:
         """Return an estimate of the expected rows, and the logits' logsumexp."""
-        # Imported on use, because numba takes time and memory that other heads do not need.
-        from splittune.model.softmax_sampling import SoftmaxSampler, TileSample
-
         assert self._sampled_weight is not None
         sampler = SoftmaxSampler(hidden, self._vocabulary_size, step_rows)
 
@@ -323,3 +334,12 @@ class OutputHead:
                 totals += tile_totals
                 row_sums += tile_row_sums
         return totals, row_sums
+
+
+def _reduce_in_parts(softmax: FusedSoftmax, hidden: np.ndarray) -> tuple[torch.Tensor, torch.Tensor]:
+    """Divide the rows among the threads of the caller."""
+    part_size = round_up(math.ceil(len(hidden) / torch.get_num_threads()), BLOCK_SIZE)
+    parts = [hidden[start : start + part_size] for start in range(0, len(hidden), part_size)]
+    with map_tasks(flush_denormals()(softmax.reduce_vocabulary), parts) as results:
+        expected_rows, log_normalizers = map(np.concatenate, zip(*results, strict=True))
+    return torch.from_numpy(expected_rows), torch.from_numpy(log_normalizers)

@@ -1,6 +1,7 @@
 """Products with a frozen matrix and with its transpose."""
 
 import copy
+import dataclasses
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
@@ -22,6 +23,8 @@ _MIN_INT8_SIZE = 576
 """Of both sides of a matrix. Below it, quantizing the operand takes most of the time that int8 saves."""
 _MAX_EXACT_ROW_COUNT = 64
 """So few rows take little longer in floating point than the two that always need it."""
+_MAX_MKL_VALUE_COUNT = 4096
+"""Of a float32 matrix. Setting up a call of oneDNN takes about as long as such a product of 1,024 rows."""
 
 
 def pad_rows(rows: torch.Tensor, row_count: int, device: torch.device, dtype: torch.dtype) -> torch.Tensor:
@@ -45,6 +48,8 @@ class FrozenLinear:
         self, weight: torch.Tensor, bias: torch.Tensor | None, backend: Backend, is_forward_only: bool = False
     ) -> None:
         """`weight` is [output_size, input_size], and may be retained. `bias` is float32."""
+        if backend.matrix_dtype is torch.float32 and weight.numel() <= _MAX_MKL_VALUE_COUNT:
+            backend = dataclasses.replace(backend, uses_onednn=False, packs_weights=False)
         self._uses_onednn = backend.uses_onednn
         weight = weight.to(backend.device, backend.matrix_dtype).contiguous()
         self._weight = _pack_weight(weight, backend)

@@ -65,7 +65,7 @@ class TorchOperations:
         return upload_tensor(torch.as_tensor(array), self.device)
 
     def convert_type(self, array: torch.Tensor, dtype: torch.dtype, copy: bool = False) -> torch.Tensor:
-        return array.to(dtype, copy=copy)
+        return array if array.dtype is dtype and not copy else array.to(dtype, copy=copy)
 
     def make_contiguous(self, array: torch.Tensor) -> torch.Tensor:
         return array.contiguous()

@@ -7,6 +7,7 @@ error, a newer adapter version, or a later visit of the batch.
 
 from typing import NamedTuple
 
+import numpy as np
 import torch
 
 from splittune.model.batch import EARLIER_RUN_COPY_COUNT, BatchLayout
@@ -26,6 +27,7 @@ class CorrectedGradient(NamedTuple):
     """Estimate of the cross-entropy at the current hidden state, summed over the batch's tokens."""
 
 
+@np.errstate(all="ignore")
 def add_prediction_term(
     label_term: torch.Tensor,
     final_hidden: torch.Tensor,
@@ -39,11 +41,14 @@ def add_prediction_term(
     `prediction` is that head's at `final_hidden`, if the caller already has it. It is overwritten.
     """
     prediction = prediction or exact_head.compute_prediction(final_hidden)
-    gradient = scale_bos_row(prediction.expected_rows, layout).add_(label_term)
-    loss_sum = exact_head.estimate_loss_sum(final_hidden, gradient, layout, prediction.entropies)
+    gradient, hidden = scale_bos_row(prediction.expected_rows.numpy(), layout), final_hidden.numpy()
+    gradient += label_term.numpy()
+    loss_sum = exact_head.estimate_loss_sum(
+        final_hidden, prediction.expected_rows, layout, prediction.entropies
+    )
     if layout.repetitions:
-        rows, copy_counts = torch.tensor(layout.repetitions).T.contiguous()
-        losses = prediction.entropies[rows] + (final_hidden[rows] * gradient[rows]).sum(1)
+        rows, copy_counts = np.array(layout.repetitions).T
+        losses = prediction.entropies.numpy()[rows] + np.vecdot(hidden[rows], gradient[rows])
         # One copy of an earlier run's label is judged alone, or shared phrases would be forgotten.
         is_earlier = copy_counts == EARLIER_RUN_COPY_COUNT
         max_losses = MAX_KNOWN_PHRASE_LOSS - (sum_phrase_losses(rows, losses) - losses) * ~is_earlier
@@ -52,15 +57,15 @@ def add_prediction_term(
         # Training only on the labels that the model predicts would make it overconfident.
         is_censored = is_masked & (max_losses > 0)
         gradient[rows[is_censored]] = exact_head.estimate_censored_gradient(
-            final_hidden[rows[is_censored]], max_losses[is_censored]
+            hidden[rows[is_censored]], max_losses[is_censored]
         )
-    return CorrectedGradient(gradient, loss_sum)
+    return CorrectedGradient(prediction.expected_rows, loss_sum)
 
 
-def sum_phrase_losses(rows: torch.Tensor, losses: torch.Tensor) -> torch.Tensor:
+def sum_phrase_losses(rows: np.ndarray, losses: np.ndarray) -> np.ndarray:
     """Return, for each row, the total loss of its run of consecutive `rows`."""
-    phrase_indices = (rows.diff(prepend=rows[:1]) > 1).cumsum(0)
-    return torch.bincount(phrase_indices, losses)[phrase_indices]
+    phrase_indices = (np.diff(rows, prepend=rows[:1]) > 1).cumsum()
+    return np.bincount(phrase_indices, losses)[phrase_indices]
 
 
 def scale_bos_row(rows: Array, layout: BatchLayout) -> Array:

@@ -9,9 +9,9 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-import torch
 
 from splittune.model.head import OutputHead
+from splittune.model.operations import list_slices
 
 NOISE_MARGIN = 2
 """On the longest row that a label can cause. A coarse codec's noise lengthens the rows."""
@@ -44,16 +44,12 @@ def check_gradient_samples(samples: Sequence[GradientSample], head: OutputHead) 
 
     Coding noise is equally far from the head's rows under both signs, so it makes the gradient plausible.
     """
-    gradients, origins = (
-        torch.from_numpy(np.concatenate(parts)) for parts in list(zip(*samples, strict=True))[1:]
-    )
+    gradients, origins = map(np.concatenate, list(zip(*samples, strict=True))[1:])
     all_cosines = head.compute_best_cosines(origins, -gradients)
     max_row_norm = NOISE_MARGIN * head.compute_max_row_distance()
     verdicts = []
-    for sample, cosines in zip(
-        samples, all_cosines.split([len(item.gradient_rows) for item in samples], 1), strict=True
-    ):
-        residual, flipped_residual = (1 - cosines.clamp(min=0).square()).mean(1).clamp(min=MIN_RESIDUAL)
+    for sample, rows in zip(samples, list_slices([len(item.gradient_rows) for item in samples]), strict=True):
+        residual, flipped_residual = (1 - all_cosines[:, rows].clip(0) ** 2).mean(1).clip(MIN_RESIDUAL)
         verdicts.append(
             sample.row_norm <= max_row_norm and bool(flipped_residual > MAX_FLIPPED_RESIDUAL_RATIO * residual)
         )

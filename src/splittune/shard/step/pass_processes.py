@@ -36,6 +36,8 @@ class PassProcesses:
         self._lock = threading.Lock()
         # The children inherit what a first pass imports and compiles.
         model.run_test_pass()
+        row = np.ones((1, model.shard.spec.hidden_size), np.float32)
+        model.shard.head.estimate_censored_gradient(row, np.ones(1))
         self._workers = ForkedWorkers([self._run_in_worker], process_count)
         self._executor = ThreadPoolExecutor(max(process_count, 1), "part", set_thread_count, (1,))
 
