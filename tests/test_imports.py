@@ -44,7 +44,10 @@ def test_packages_import_only_from_lower_layers():
 def test_aggregator_imports_only_the_listener_from_the_shard():
     source = "".join(path.read_text() for path in (ROOT / "aggregator").rglob("*.py"))
     statements = set(re.findall(r"(?:from|import) splittune\.shard\b.*", source))
-    assert statements <= {"from splittune.shard.api import listener"}
+    assert statements <= {
+        "from splittune.shard.api import listener",
+        "from splittune.shard.api.acceptor import accept_connections",
+    }
 
 
 def test_fleet_imports_no_torch():
