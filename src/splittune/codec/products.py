@@ -9,6 +9,9 @@ from typing import Protocol
 
 import numpy as np
 
+_MIN_SYMMETRIC_PRODUCT_WIDTH = 128
+"""NumPy halves the work of `a @ a.T`, but mirrors the result slowly. Narrower rows take a full product."""
+
 
 class RowProduct(Protocol):
     energy: float
@@ -47,7 +50,7 @@ class NumpyProducts:
         return _NumpyRowProduct(build_matrix())
 
     def compute_gram(self, rows: np.ndarray) -> np.ndarray:
-        return rows @ rows.T
+        return rows @ (rows if rows.shape[1] >= _MIN_SYMMETRIC_PRODUCT_WIDTH else rows.copy()).T
 
     def require_float32(self) -> Products:
         return self

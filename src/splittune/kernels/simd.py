@@ -25,6 +25,8 @@ def _import_intrinsic(name: str) -> Any:
 add_unfused = _import_intrinsic("add_unfused")
 broadcast_value = _import_intrinsic("broadcast_value")
 compare_greater = _import_intrinsic("compare_greater")
+compute_magnitudes = _import_intrinsic("compute_magnitudes")
+count_set_bits = _import_intrinsic("count_set_bits")
 count_trailing_zeros = _import_intrinsic("count_trailing_zeros")
 find_max_lane = _import_intrinsic("find_max_lane")
 interleave_vectors = _import_intrinsic("interleave_vectors")

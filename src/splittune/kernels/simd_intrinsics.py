@@ -98,10 +98,22 @@ def _emit_maxima(builder: Any, left: Any, right: Any) -> Any:
 select_maxima = _define_intrinsic(_VECTOR(_VECTOR, _VECTOR))(_emit_maxima)
 
 
+@_define_intrinsic(_VECTOR(_VECTOR))
+def compute_magnitudes(builder: Any, vector: Any) -> Any:
+    integer_type = ir.VectorType(ir.IntType(32), LANE_COUNT)
+    bits = builder.and_(builder.bitcast(vector, integer_type), integer_type([0x7FFFFFFF] * LANE_COUNT))
+    return builder.bitcast(bits, _LLVM_VECTOR)
+
+
 @_define_intrinsic(types.uint16(_VECTOR, _VECTOR))
 def compare_greater(builder: Any, left: Any, right: Any) -> Any:
     """Return a mask whose bit `i` is set if `left[i] > right[i]`."""
     return builder.bitcast(builder.fcmp_ordered(">", left, right), ir.IntType(LANE_COUNT))
+
+
+@_define_intrinsic(types.uint16(types.uint16))
+def count_set_bits(builder: Any, mask: Any) -> Any:
+    return builder.ctpop(mask)
 
 
 @_define_intrinsic(types.uint16(types.uint16))

@@ -11,7 +11,7 @@ import torch
 from splittune.codec.calibrated.matrix_code import decode_matrix, encode_matrix, write_matrix_code
 from splittune.codec.calibrated.reflection_fit import fit_reflections
 from splittune.codec.calibrated.stored_axes import ReflectedAxes
-from splittune.codec.entropy.ans import AnsStack, build_model
+from splittune.codec.entropy.ans import AnsStack, pop_tokens, pop_uniform
 from splittune.codec.entropy.coder import SymbolReader, SymbolWriter
 
 
@@ -45,9 +45,11 @@ def expand_lattice_codeword(stack, table_index, block_size):
         total += weights[-1]
     frequencies = np.array([1 + int(weight / total * (2**24 - 256)) for weight in weights])
     frequencies[0] += 2**24 - frequencies.sum()
-    magnitudes = stack.pop_tokens(block_size, build_model(frequencies)) << shift
+    tokens = np.empty(block_size, np.uint8)
+    pop_tokens(stack.registers, stack.words, tokens, np.cumsum([0, *frequencies]).astype(np.uint32))
+    magnitudes = tokens.astype(int) << shift
     if shift:
-        magnitudes += stack.pop_uniform(block_size, np.array([2**shift], np.int32))
+        magnitudes += pop_uniform(stack.registers, stack.words, block_size, 2**shift)
     codeword, state = [], 0
     for magnitude in magnitudes.tolist():
         integer = magnitude if magnitude % 2 == state % 2 else -1 - magnitude

@@ -82,7 +82,7 @@ def test_rows_with_different_spectra_are_coded_near_their_own_limit():
 @pytest.mark.parametrize("is_unbiased", [False, True])
 def test_allocation_meets_the_noise_target_with_fewer_bits_than_equal_noise(is_unbiased):
     variances = np.geomspace(0.01, 100, 50)
-    rates = compute_ideal_rates(variances, 2.0, is_unbiased)
+    rates = compute_ideal_rates(variances, 2.0, is_unbiased, 0.0)
     assert (variances / (4**rates - is_unbiased)).mean() == pytest.approx(2.0, 1e-3)
     assert rates.sum() < np.log2(np.maximum(variances / 2 + is_unbiased, 1)).sum() / 2
 
@@ -95,7 +95,7 @@ def test_noise_meets_the_target_when_rows_and_columns_differ_in_scale(is_unbiase
     matrix = scales * random_generator.standard_normal(scales.shape)
     decoded, rate = transmit_matrix(matrix, is_unbiased=is_unbiased, rotates_rows=False)
     assert 0.8 < np.square(decoded - matrix).mean() < 1.25
-    assert rate < 1.2 * compute_ideal_rates(scales.ravel() ** 2, 1, is_unbiased).mean() + 0.05
+    assert rate < 1.2 * compute_ideal_rates(scales.ravel() ** 2, 1.0, is_unbiased, 0.0).mean() + 0.05
 
 
 def test_rotations_remove_the_cost_of_repeated_rows():

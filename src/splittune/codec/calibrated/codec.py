@@ -16,6 +16,7 @@ from splittune.codec.calibrated.matrix_code import (
 )
 from splittune.codec.calibrated.predictor_search import select_prediction
 from splittune.codec.calibrated.profile import Profile, parse_profile
+from splittune.codec.calibrated.row_groups import build_group_rotations
 from splittune.codec.calibrated.row_kernels import add_low_rank_matrix, compute_row_energies, divide_rows
 from splittune.codec.calibrated.shrinkage import apply_class_gains, fit_class_gains
 from splittune.codec.calibrated.step_coder import CalibratedStepCoder
@@ -91,7 +92,8 @@ def _compile_kernels() -> None:
         compute_row_energies(matrix, subtrahend)
         divide_rows(matrix, subtrahend, np.arange(4), np.ones(4, np.float32), 1.0)
     add_low_rank_matrix(matrix, np.zeros((4, 4), np.float32), matrix.copy())
-    select_prediction(matrix, 1.0, RowDictionary([build_page(matrix, np.arange(4))], 16), groups_rows=False)
+    select_prediction(matrix, 1.0, RowDictionary([build_page(matrix, np.arange(4))], 16), groups_rows=True)
+    build_group_rotations(np.arange(4))
     writer = SymbolWriter()
     code = encode_matrix(matrix, random_generator, is_unbiased=True, rotates_rows=True)
     apply_class_gains(matrix, code, fit_class_gains(matrix, matrix, code))

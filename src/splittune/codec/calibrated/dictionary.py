@@ -4,19 +4,29 @@ Each first visit leaves a page with the means of its own rows. A cluster's row i
 pages that hold it, so any set of pages is a dictionary. Both sides compute identical pages and rows.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from splittune.codec.levels import expand_levels, round_to_levels
+from splittune.codec.levels import expand_level, expand_levels, round_to_level, round_to_levels
 from splittune.kernels.compilation import export_kernel
-from splittune.kernels.signatures import Float32Matrix, Float32Vector, Int8Matrix, Int64Vector
+from splittune.kernels.signatures import (
+    Float32Matrix,
+    Float32Vector,
+    Float64Vector,
+    Int8Matrix,
+    Int32Matrix,
+    Int32Vector,
+    Int64Vector,
+)
 
 MAX_PAGE_ROW_COUNT = 4096
 _MAX_PAGE_WEIGHT = 24
 """In rows. Old pages count for no more, because the phone's adapters change the rows."""
-_CHUNK_ROW_COUNT = 64
+_CHUNK_VALUE_COUNT = 2**17
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _MIN_SCALE = 2.0**-100
 _FACTOR_LEVELS_PER_OCTAVE = 2048
 """With 7 bits of a value and 5 of a column's scale, the product of all three is exact in float32."""
@@ -36,12 +46,8 @@ class QuantizedRows:
         return cls(column_scales, np.empty(row_count, np.float32), values)
 
     def store_rows(self, start: int, rows: np.ndarray) -> None:
-        """`rows` is overwritten."""
-        rows /= self.column_scales
-        scales = np.maximum(np.abs(rows).max(axis=1), np.float32(_MIN_SCALE)) / np.float32(127)
-        rows /= scales[:, None]
-        self.row_scales[start : start + len(rows)] = scales
-        self.values[start : start + len(rows)] = np.rint(rows, out=rows)
+        end = start + len(rows)
+        _quantize_rows(rows, self.column_scales, self.row_scales[start:end], self.values[start:end])
 
 
 @dataclass(frozen=True)
@@ -58,11 +64,11 @@ class _Page:
 
 def _parse_page(content: bytes, width: int) -> _Page:
     row_count = (len(content) - 4 * width) // (20 + width)
-    integers = np.frombuffer(content, "<i8", 2 * row_count)
-    scales = np.frombuffer(content, "<f4", width + row_count, integers.nbytes)
+    integers = np.frombuffer(content, "<i8", 2 * row_count).copy()
+    scales = np.frombuffer(content, "<f4", width + row_count, integers.nbytes).copy()
     values = np.frombuffer(content, np.int8, offset=integers.nbytes + scales.nbytes).reshape(row_count, width)
     cluster_ids, member_counts = integers.reshape(2, -1)
-    return _Page(cluster_ids, member_counts, QuantizedRows(scales[:width].copy(), scales[width:], values))
+    return _Page(cluster_ids, member_counts, QuantizedRows(scales[:width], scales[width:], values))
 
 
 def build_page(coefficients: np.ndarray, cluster_ids: np.ndarray) -> bytes:
@@ -77,8 +83,7 @@ def build_page(coefficients: np.ndarray, cluster_ids: np.ndarray) -> bytes:
     rows = QuantizedRows.allocate_rows(
         len(ids), expand_levels(round_to_levels(magnitudes)).astype(np.float32)
     )
-    for start in range(0, len(ids), _CHUNK_ROW_COUNT):
-        rows.store_rows(start, means[start : start + _CHUNK_ROW_COUNT])
+    rows.store_rows(0, means)
     return _Page(ids, counts, rows).serialize_page()
 
 
@@ -90,22 +95,16 @@ class RowDictionary:
         self._pages = [_parse_page(content, width) for content in contents if content]
         self._width = width
         no_rows = np.zeros(0, np.int64)
-        entry_counts = np.concatenate([no_rows, *(page.member_counts for page in self._pages)])
-        ids, labels = np.unique(
-            np.concatenate([no_rows, *(page.cluster_ids for page in self._pages)]), return_inverse=True
+        ids, counts, weight_sums, rows_by_page = _list_clusters(
+            np.concatenate([no_rows, *(page.cluster_ids for page in self._pages)]),
+            np.concatenate([no_rows, *(page.member_counts for page in self._pages)]),
+            np.array([len(page.cluster_ids) for page in self._pages], np.int64),
         )
-        counts = np.bincount(labels, entry_counts).astype(np.int64)
-        page_indexes = np.repeat(np.arange(len(self._pages)), [len(page.cluster_ids) for page in self._pages])
-        page_rows = np.arange(len(labels)) - np.searchsorted(page_indexes, page_indexes)
-        rows_by_page = np.full((len(self._pages), len(ids)), -1)
-        rows_by_page[page_indexes, labels] = page_rows
-        # Within a merged page, earlier rows are more recent.
-        ages = np.full(len(ids), np.iinfo(np.int64).max)
-        np.minimum.at(ages, labels, page_rows - MAX_PAGE_ROW_COUNT * page_indexes)
-        order = np.lexsort((ages, -counts))
+        # A stable `argsort` takes ten times as long as this sort of unique keys.
+        order = np.sort(np.arange(len(ids)) - (counts << 32)) & 0xFFFFFFFF
         self.cluster_ids, self._member_counts = ids[order], counts[order]
-        self._rows_by_page = rows_by_page[:, order]
-        self._weight_sums = np.bincount(labels, np.minimum(entry_counts, _MAX_PAGE_WEIGHT))[order]
+        self._rows_by_page = rows_by_page.take(order, axis=1)
+        self._weight_sums = weight_sums[order]
 
     def __len__(self) -> int:
         return len(self.cluster_ids)
@@ -114,30 +113,26 @@ class RowDictionary:
         self, destination: np.ndarray, rows: np.ndarray, indexes: np.ndarray, gains: np.ndarray
     ) -> None:
         """For each `i`, add `gains[i]` times the cluster at `indexes[i]` to `destination[rows[i]]`."""
-        for page, page_rows in zip(self._pages, self._rows_by_page[:, indexes], strict=True):
-            terms = np.flatnonzero((page_rows >= 0) & (gains != 0))
-            sources = page_rows[terms]
-            weights = (
-                np.minimum(page.member_counts[sources], _MAX_PAGE_WEIGHT) / self._weight_sums[indexes[terms]]
-            )
-            levels = round_to_levels(
-                np.abs(gains[terms]) * weights * page.rows.row_scales[sources], 0.5, _FACTOR_LEVELS_PER_OCTAVE
-            )
-            factors = np.copysign(expand_levels(levels, _FACTOR_LEVELS_PER_OCTAVE), gains[terms])
-            _add_scaled_rows(
+        for page, page_rows in zip(self._pages, self._rows_by_page, strict=True):
+            _add_page_rows(
                 destination,
-                rows[terms],
-                page.rows.values,
-                sources,
-                factors.astype(np.float32),
+                rows,
+                indexes,
+                gains,
+                self._weight_sums,
+                page_rows,
+                page.member_counts,
+                page.rows.row_scales,
                 page.rows.column_scales,
+                page.rows.values,
             )
 
     def quantize_rows(self, row_count: int, column_scales: np.ndarray) -> QuantizedRows:
         """Return the first `row_count` clusters."""
         quantized = QuantizedRows.allocate_rows(row_count, column_scales)
-        for start in range(0, row_count, _CHUNK_ROW_COUNT):
-            rows = np.arange(min(_CHUNK_ROW_COUNT, row_count - start))
+        chunk_row_count = _CHUNK_VALUE_COUNT // self._width + 1
+        for start in range(0, row_count, chunk_row_count):
+            rows = np.arange(min(chunk_row_count, row_count - start))
             chunk = np.zeros((len(rows), self._width), np.float32)
             self.add_rows(chunk, rows, start + rows, np.ones(len(rows)))
             quantized.store_rows(start, chunk)
@@ -164,16 +159,76 @@ def _sum_labelled_rows(matrix: Float32Matrix, labels: Int64Vector, label_count: 
 
 
 @export_kernel()
-def _add_scaled_rows(
+def _list_clusters(
+    entry_ids: Int64Vector, entry_counts: Int64Vector, page_row_counts: Int64Vector
+) -> tuple[Int64Vector, Int64Vector, Int64Vector, Int32Matrix]:
+    """Return the IDs, member counts and weights of the clusters, and their row in each page or -1.
+
+    The arguments are those of all pages' rows. The result starts with the rows of the last page.
+    """
+    end, slot_bits = len(entry_ids), 1
+    while 1 << slot_bits < 2 * end:
+        slot_bits += 1
+    slots, rows_by_page = (
+        np.full(1 << slot_bits, -1, np.int32),
+        np.full((len(page_row_counts), end), -1, np.int32),
+    )
+    ids, counts, weight_sums = np.empty(end, np.int64), np.zeros(end, np.int64), np.zeros(end, np.int64)
+    cluster_count = 0
+    for page in range(len(page_row_counts) - 1, -1, -1):
+        end -= page_row_counts[page]
+        for row in range(page_row_counts[page]):
+            cluster_id, count = entry_ids[end + row], entry_counts[end + row]
+            slot = np.int64(np.uint64(cluster_id) * _HASH_MULTIPLIER >> np.uint64(64 - slot_bits))
+            while slots[slot] >= 0 and ids[slots[slot]] != cluster_id:
+                slot = (slot + 1) & (len(slots) - 1)
+            if slots[slot] < 0:
+                slots[slot], ids[cluster_count] = cluster_count, cluster_id
+                cluster_count += 1
+            cluster = slots[slot]
+            rows_by_page[page, cluster] = row
+            counts[cluster] += count
+            weight_sums[cluster] += min(count, _MAX_PAGE_WEIGHT)
+    return ids[:cluster_count], counts[:cluster_count], weight_sums[:cluster_count], rows_by_page
+
+
+@export_kernel()
+def _add_page_rows(
     destination: Float32Matrix,
     rows: Int64Vector,
-    values: Int8Matrix,
-    sources: Int64Vector,
-    factors: Float32Vector,
+    indexes: Int64Vector,
+    gains: Float64Vector,
+    weight_sums: Int64Vector,
+    page_rows: Int32Vector,
+    member_counts: Int64Vector,
+    row_scales: Float32Vector,
     column_scales: Float32Vector,
+    values: Int8Matrix,
 ) -> None:
     """The products are exact, so a processor that fuses them with the addition gets the same result."""
-    for term, factor in enumerate(factors):
-        source, total = values[sources[term]], destination[rows[term]]
-        for column in range(len(source)):
-            total[column] += np.float32(source[column]) * factor * column_scales[column]
+    for term, index in enumerate(indexes):
+        if page_rows[index] < 0 or gains[term] == 0:
+            continue
+        source, row = np.uint64(page_rows[index]), np.uint64(rows[term])
+        weight = min(member_counts[source], _MAX_PAGE_WEIGHT) / weight_sums[index]
+        level = round_to_level(abs(gains[term]) * weight * row_scales[source], 0.5, _FACTOR_LEVELS_PER_OCTAVE)
+        factor = np.float32(math.copysign(expand_level(level, _FACTOR_LEVELS_PER_OCTAVE), gains[term]))
+        for column in range(len(column_scales)):
+            destination[row, column] += np.float32(values[source, column]) * factor * column_scales[column]
+
+
+@export_kernel()
+def _quantize_rows(
+    rows: Float32Matrix, column_scales: Float32Vector, row_scales: Float32Vector, values: Int8Matrix
+) -> None:
+    """Fill `row_scales` and `values`."""
+    quotients = np.empty(len(column_scales), np.float32)
+    for row in range(len(rows)):
+        # Magnitudes order as their bit patterns do, which vectorizes.
+        max_bits = np.float32(_MIN_SCALE).view(np.int32)
+        for column in range(len(quotients)):
+            quotients[column] = rows[row, column] / column_scales[column]
+            max_bits = max(max_bits, np.float32(abs(quotients[column])).view(np.int32))
+        row_scales[row] = scale = np.int32(max_bits).view(np.float32) / np.float32(127)
+        for column in range(len(quotients)):
+            values[row, column] = np.int32(np.rint(quotients[column] / scale))

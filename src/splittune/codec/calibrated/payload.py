@@ -109,7 +109,7 @@ def serialize_payload(payload: Payload) -> bytes:
     writer.write_uniform(len(payload.layers), MAX_LAYER_COUNT + 1)
     for layer in payload.layers:
         writer.write(~layer.is_covered * 1)
-        writer.write(np.diff(layer.scale_levels, prepend=0))
+        writer.write_differences(layer.scale_levels)
         writer.write_uniform(np.array([isinstance(layer.code, LowRankFactors), layer.reuses_rotations]), 2)
         if isinstance(layer.code, LowRankFactors):
             write_factors(writer, layer.code)
@@ -124,7 +124,7 @@ def serialize_payload(payload: Payload) -> bytes:
         write_gains(writer, payload.gains)
     writer.write_uniform(payload.class_gain_levels is not None, 2)
     if payload.class_gain_levels is not None:
-        writer.write(np.diff(payload.class_gain_levels, prepend=0))
+        writer.write_differences(payload.class_gain_levels)
     writer.write_uniform(payload.omits_mean is not None, 2)
     if payload.omits_mean is not None:
         writer.write_uniform(payload.omits_mean, 2)
@@ -146,7 +146,7 @@ def parse_payload(stream: bytes, segment_row_counts: np.ndarray, hidden_size: in
     gains = read_gains(reader, int(segment_row_counts.sum())) if reader.read_uniform(1, 2)[0] else None
     class_gain_levels = None
     if reader.read_uniform(1, 2)[0]:
-        class_gain_levels = np.cumsum(reader.read((CLASS_COUNT,))).clip(0, MAX_GAIN_LEVEL)
+        class_gain_levels = reader.read_differences(CLASS_COUNT).clip(0, MAX_GAIN_LEVEL)
     omits_mean = reader.read_uniform(len(segment_row_counts), 2) > 0 if reader.read_uniform(1, 2)[0] else None
     reader.finish()
     return Payload(layers, is_verbatim, verbatim_rows, gains, class_gain_levels, omits_mean)
@@ -156,7 +156,7 @@ def _read_layer(reader: SymbolReader, segment_row_counts: np.ndarray, hidden_siz
     is_covered = reader.read((len(segment_row_counts),)) == 0
     if not is_covered.any():
         raise FrameError("a layer covers no segment")
-    scale_levels = np.cumsum(reader.read((int(is_covered.sum()),)))
+    scale_levels = reader.read_differences(int(np.count_nonzero(is_covered)))
     if np.abs(scale_levels).max() > MAX_SCALE_LEVEL:
         raise FrameError(f"a scale level is outside {-MAX_SCALE_LEVEL} to {MAX_SCALE_LEVEL}")
     shape = (int(segment_row_counts @ is_covered), hidden_size)

@@ -19,6 +19,17 @@ from splittune.codec.calibrated.row_prediction import (
 )
 from splittune.kernels.compilation import compile_kernel, export_kernel
 from splittune.kernels.signatures import Float32Matrix, Int8Matrix, Int64Matrix, Int64Vector
+from splittune.kernels.simd import (
+    LANE_COUNT,
+    broadcast_value,
+    compare_greater,
+    compute_magnitudes,
+    count_set_bits,
+    count_trailing_zeros,
+    load_vector,
+    select_maxima,
+    store_vector,
+)
 
 _RESIDUAL_ENERGY_RATIO = 0.25
 """Typical of a residual, over its row."""
@@ -45,7 +56,9 @@ def select_prediction(
     gains = np.zeros(indexes.shape, np.float32)
     if len(dictionary):
         clusters = dictionary.quantize_rows(len(dictionary), column_scales)
-        keys = _normalize_rows(clusters.values[:, :_KEY_COLUMN_COUNT].astype(np.float32))
+        keys = np.zeros((-(-len(dictionary) // LANE_COUNT) * LANE_COUNT, unit_rows.shape[1]), np.float32)
+        keys[: len(dictionary)] = clusters.values[:, :_KEY_COLUMN_COUNT]
+        _normalize_rows(keys)
         noise_energy = float(np.sum(noise_variance / np.square(column_scales, dtype=np.float64)))
         min_saved_fraction = 1 - 4 ** (-(math.log2(len(dictionary)) + _PREDICTOR_OVERHEAD_BITS) / width)
         for start in range(0, row_count, _CHUNK_ROW_COUNT):
@@ -85,20 +98,44 @@ def _normalize_rows(rows: np.ndarray) -> np.ndarray:
 
 @export_kernel()
 def _find_candidates(scores: Float32Matrix, count: int) -> Int64Matrix:
-    """Return the columns of the `count` largest magnitudes in each row, padded with column 0."""
+    """Return the columns of the `count` largest magnitudes in each row, padded with column 0.
+
+    `count` is at most `LANE_COUNT`, of which the width is a multiple.
+    """
     candidates, magnitudes = np.zeros((len(scores), count), np.int64), np.empty(count, np.float32)
+    entries, width, lane_maxima = scores.reshape(-1), scores.shape[1], np.empty(LANE_COUNT, np.float32)
+    columns, masks = np.empty(width // LANE_COUNT + 1, np.int64), np.empty(width // LANE_COUNT + 1, np.uint16)
     for row in range(len(scores)):
+        # `count` entries reach the `count`th largest of the lanes' maxima, and few others do.
+        maxima = broadcast_value(np.float32(0))
+        for start in range(row * width, (row + 1) * width, LANE_COUNT):
+            maxima = select_maxima(compute_magnitudes(load_vector(entries, start)), maxima)
+        store_vector(lane_maxima, 0, maxima)
+        threshold = np.float32(np.inf)
+        for value in lane_maxima:
+            is_selected = count_set_bits(compare_greater(maxima, broadcast_value(value))) < count
+            threshold = min(threshold, value if is_selected else threshold)
+        thresholds, mask_count = broadcast_value(threshold), np.uint64(0)
+        for start in range(0, width, LANE_COUNT):
+            vector = compute_magnitudes(load_vector(entries, row * width + start))
+            mask = np.uint16(~compare_greater(thresholds, vector))
+            columns[mask_count], masks[mask_count] = start, mask
+            mask_count += np.uint64(mask != 0)
         magnitudes[:] = 0
-        threshold = np.float32(0)
-        for column in range(scores.shape[1]):
-            magnitude = abs(scores[row, column])
-            if magnitude > threshold:
-                rank = count - 1
-                while rank > 0 and magnitudes[rank - 1] < magnitude:
-                    magnitudes[rank], candidates[row, rank] = magnitudes[rank - 1], candidates[row, rank - 1]
-                    rank -= 1
-                magnitudes[rank], candidates[row, rank] = magnitude, column
-                threshold = magnitudes[count - 1]
+        for index in range(mask_count):
+            mask = masks[index]
+            while mask:
+                column = columns[index] + count_trailing_zeros(mask)
+                mask, magnitude = np.uint16(mask & (mask - 1)), abs(scores[row, column])
+                if magnitude > magnitudes[count - 1]:
+                    rank = count - 1
+                    while rank > 0 and magnitudes[rank - 1] < magnitude:
+                        magnitudes[rank], candidates[row, rank] = (
+                            magnitudes[rank - 1],
+                            candidates[row, rank - 1],
+                        )
+                        rank -= 1
+                    magnitudes[rank], candidates[row, rank] = magnitude, column
     return candidates
 
 

@@ -17,9 +17,14 @@ from splittune.kernels.signatures import Float32Matrix, Float32Vector, Int32Matr
 from splittune.kernels.simd import (
     LANE_COUNT,
     add_unfused,
+    allocate_aligned,
     broadcast_value,
+    compare_greater,
+    count_trailing_zeros,
+    find_max_lane,
     load_vector,
     multiply_unfused,
+    select_maxima,
     store_vector,
 )
 
@@ -42,11 +47,11 @@ def select_rotations(
     min_correlation = 1 - 2.0 ** (-2 * _MIN_SAVED_BITS / matrix.shape[1])
     parts, start = [], 0
     for group in np.array_split(matrix, math.ceil(len(matrix) / _MAX_GROUP_ROW_COUNT)):
-        weighted = group * np.sqrt(weights)
+        weighted = np.zeros((-(-len(group) // LANE_COUNT) * LANE_COUNT, group.shape[1]), np.float32)
+        np.multiply(group, np.sqrt(weights), out=weighted[: len(group)])
         # In bfloat16 the product is indefinite at fine noise targets, which ends the search early.
         gram = products.compute_gram(weighted)
-        energies = gram.diagonal() + np.float32(noise_variance * weights.sum())
-        np.fill_diagonal(gram, 0)
+        energies = gram.diagonal()[: len(group)] + np.float32(noise_variance * weights.sum())
         rotations = _search_rotations(gram, energies, min_correlation, _MAX_ROTATIONS_PER_ROW * len(group))
         rotations[:, :2] += start
         parts.append(rotations)
@@ -94,45 +99,81 @@ def rotate_rows(matrix: Float32Matrix, rotations: Int32Matrix, is_inverse: bool)
             entries[second + column] = cosine * right - sine * left
 
 
-@compile_kernel(fastmath=True)
+@compile_kernel(forceinline=True)
+def _find_index(values: np.ndarray, maximum: np.float32) -> int:
+    """Return the first index of `maximum` in `values`, whose length is a multiple of `LANE_COUNT`."""
+    for start in range(0, len(values), LANE_COUNT):
+        mask = np.uint16(~compare_greater(broadcast_value(maximum), load_vector(values, start)))
+        if mask:
+            return start + count_trailing_zeros(mask)
+    return 0
+
+
+@compile_kernel()
 def _find_maximum(values: np.ndarray) -> int:
-    """`argmax` of non-negative float32 values. They order as their bit patterns do, which vectorizes."""
-    patterns = values.view(np.int32)
-    maximum = 0
-    for index in range(len(patterns)):
-        maximum = max(maximum, patterns[index] << 32 | len(patterns) - 1 - index)
-    return len(patterns) - 1 - (maximum & 0xFFFFFFFF)
+    maxima = broadcast_value(np.float32(0))
+    for start in range(0, len(values), LANE_COUNT):
+        maxima = select_maxima(load_vector(values, start), maxima)
+    return _find_index(values, find_max_lane(maxima))
 
 
-@compile_kernel(fastmath=True)
-def _find_partner(gram: np.ndarray, energies: np.ndarray, row: int, scratch: np.ndarray) -> tuple[int, float]:
-    """Return the row that has the largest squared correlation with `row`, and that value."""
-    for index in range(len(energies)):
-        scratch[index] = gram[row, index] * gram[row, index] / energies[index]
-    partner = _find_maximum(scratch)
-    return partner, scratch[partner] / energies[row]
+@compile_kernel()
+def _score_partners(entries: np.ndarray, row: int, inverse_energies: np.ndarray, scores: np.ndarray) -> float:
+    """Fill `scores` with the squared correlations with `row`, times its energy. Return the largest."""
+    maxima = broadcast_value(np.float32(0))
+    for start in range(0, len(scores), LANE_COUNT):
+        products = load_vector(entries, row * len(scores) + start)
+        vector = products * products * load_vector(inverse_energies, start)
+        store_vector(scores, start, vector)
+        maxima = select_maxima(vector, maxima)
+    return find_max_lane(maxima)
+
+
+@compile_kernel()
+def _update_row(gram: np.ndarray, row: int, rotations: np.ndarray, start: int, end: int) -> None:
+    """Apply `rotations[start:end]` to the columns of one row."""
+    for index in range(np.uint64(start), np.uint64(end)):
+        first, second = np.uint32(rotations[index, 0]), np.uint32(rotations[index, 1])
+        cosine, sine = _COSINES[np.uint32(rotations[index, 2])], _SINES[np.uint32(rotations[index, 2])]
+        left, right = gram[np.uint64(row), first], gram[np.uint64(row), second]
+        gram[np.uint64(row), first] = cosine * left + sine * right
+        gram[np.uint64(row), second] = cosine * right - sine * left
 
 
 @export_kernel()
 def _search_rotations(
     gram: Float32Matrix, energies: Float32Vector, min_correlation: float, max_count: int
 ) -> Int32Matrix:
-    """`gram` has a zero diagonal and `energies` holds the diagonal. Both are overwritten."""
-    row_count = len(energies)
-    scratch, correlations = np.empty(row_count, np.float32), np.empty(row_count, np.float32)
-    for row in range(row_count):
-        correlations[row] = _find_partner(gram, energies, row, scratch)[1]
-    rotations, count = np.empty((max_count, 3), np.int32), 0
-    min_energy = energies.min() * np.float32(1e-6)
+    """`gram` is padded with zeros to a multiple of `LANE_COUNT`. It and `energies` are overwritten.
+
+    A rotation changes two rows and two columns. A column has a cache line for each entry, so a row takes
+    those changes only when it is next read. `update_counts` holds the rotations that each row has taken.
+    """
+    entries, update_counts = gram.reshape(-1), np.zeros(len(gram), np.int64)
+    scores, inverse_energies = allocate_aligned(len(gram)), allocate_aligned(len(gram))
+    correlations = allocate_aligned(len(gram))
+    min_energy = np.float32(np.inf)
+    for row in range(len(gram)):
+        gram[row, row] = correlations[row] = 0
+        inverse_energies[row] = 1 / energies[row] if row < len(energies) else 0
+    for row, energy in enumerate(energies):
+        correlations[row] = _score_partners(entries, row, inverse_energies, scores) / energy
+        min_energy = min(min_energy, energy * np.float32(1e-6))
+    rotations, count = np.empty((max_count, 3), np.int32), np.int64(0)
     while count < max_count:
         first = _find_maximum(correlations)
-        if not correlations[first] >= min_correlation:
+        if not (correlations[first] >= min_correlation and first < len(energies)):
             break
         # An entry of `correlations` is stale if its partner was rotated since.
-        second, correlation = _find_partner(gram, energies, first, scratch)
-        if not correlation >= 0.999 * correlations[first]:
-            correlations[first] = correlation
+        _update_row(gram, first, rotations, update_counts[first], count)
+        update_counts[first] = count
+        score = _score_partners(entries, first, inverse_energies, scores)
+        if not score / energies[first] >= 0.999 * correlations[first]:
+            correlations[first] = score / energies[first]
             continue
+        second = _find_index(scores, score)
+        if second >= len(energies):  # Only a NaN leads here.
+            break
         product, difference = gram[first, second], energies[first] - energies[second]
         ideal_angle = math.atan2(2 * product * math.copysign(1, difference), abs(difference)) / 2
         angle_code = min(max(int(ideal_angle / ANGLE_STEP + ANGLE_COUNT / 2), 0), ANGLE_COUNT - 1)
@@ -145,14 +186,15 @@ def _search_rotations(
             correlations[first] = 0
             continue
         energies[first], energies[second] = first_energy, second_energy
+        inverse_energies[first], inverse_energies[second] = 1 / first_energy, 1 / second_energy
+        _update_row(gram, second, rotations, update_counts[second], count)
         rotations[count, 0], rotations[count, 1], rotations[count, 2] = first, second, angle_code
         rotate_rows(gram, rotations[count : count + 1], np.bool_(False))
         gram[first, first] = gram[second, second] = 0
         remaining_product = math.cos(2 * angle) * product - math.sin(2 * angle) * difference / 2
         gram[first, second] = gram[second, first] = remaining_product
-        for row in (first, second):
-            for index in range(row_count):
-                gram[index, row] = gram[row, index]
-            correlations[row] = _find_partner(gram, energies, row, scratch)[1]
         count += 1
+        for row in (first, second):
+            update_counts[row] = count
+            correlations[row] = _score_partners(entries, row, inverse_energies, scores) / energies[row]
     return rotations[:count]

@@ -23,7 +23,7 @@ def serialize_snapshot(layer_sum: LayerSum, first_layer: Layer, group_labels: np
     scale_levels[first_layer.is_covered] = first_layer.scale_levels
     writer = SymbolWriter()
     write_labels(writer, group_labels)
-    writer.write(np.diff(scale_levels, prepend=0))
+    writer.write_differences(scale_levels)
     writer.write_uniform(layer_sum.keyframe is not None, 2)
     if layer_sum.keyframe is not None:
         write_row_structure(writer, layer_sum.keyframe)
@@ -47,7 +47,7 @@ def parse_snapshot(stream: bytes, segment_row_counts: np.ndarray, width: int) ->
     reader = SymbolReader(stream)
     shape = (int(segment_row_counts.sum()), width)
     group_labels = read_labels(reader, shape[0])
-    steps = _expand_steps(np.cumsum(reader.read(segment_row_counts.shape)), segment_row_counts)
+    steps = _expand_steps(reader.read_differences(len(segment_row_counts)), segment_row_counts)
     keyframe = read_row_structure(reader, *shape) if reader.read_uniform(1, 2)[0] else None
     coefficients = np.empty(shape, np.float32)
     for band in np.split(coefficients, range(_BAND_WIDTH, width, _BAND_WIDTH), axis=1):

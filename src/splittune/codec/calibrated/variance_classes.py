@@ -62,7 +62,7 @@ def classify_variances(matrix: np.ndarray, uses_bands: bool) -> VarianceClasses:
         row_factors = compute_weighted_row_energies(matrix, band.start, column_weights)
         row_factors += floor * column_weights.sum()
         row_weights = 1 / (row_factors + np.float32(0.1) * row_factors.mean())
-        row_weights *= np.median(row_factors) / (row_weights @ row_factors)
+        row_weights *= _compute_median(row_factors) / (row_weights @ row_factors)
         column_factors[band] = compute_weighted_column_energies(matrix, band.start, band.stop, row_weights)
         row_classes.append(_round_to_classes(row_factors))
     starts, widths = _list_column_groups(row_count, column_count)
@@ -72,23 +72,29 @@ def classify_variances(matrix: np.ndarray, uses_bands: bool) -> VarianceClasses:
 
 def write_classes(writer: SymbolWriter, classes: VarianceClasses) -> None:
     writer.write_uniform(len(classes.row_classes) > 1, 2)
-    for differences in np.diff(classes.row_classes, axis=0, prepend=0):
-        writer.write(differences)
-    writer.write(np.diff(classes.column_classes[_list_column_groups(*classes.shape)[0]], prepend=0))
+    for band, row_classes in enumerate(classes.row_classes):
+        writer.write(row_classes - classes.row_classes[band - 1] if band else row_classes)
+    writer.write_differences(classes.column_classes[_list_column_groups(*classes.shape)[0]])
 
 
 def read_classes(reader: SymbolReader, row_count: int, column_count: int) -> VarianceClasses:
     band_count = _count_bands(column_count, reader.read_uniform(1, 2)[0])
     row_classes = np.cumsum([reader.read((row_count,)) for _ in range(band_count)], axis=0)
     widths = _list_column_groups(row_count, column_count)[1]
-    column_classes = np.repeat(np.cumsum(reader.read(widths.shape)), widths)
+    column_classes = reader.read_differences(len(widths)).repeat(widths)
     if max(np.abs(row_classes).max(), np.abs(column_classes).max()) > _MAX_CLASS:
         raise FrameError(f"a variance class is outside {-_MAX_CLASS} to {_MAX_CLASS}")
     return VarianceClasses(row_classes.astype(np.int32), column_classes.astype(np.int32))
 
 
+def _compute_median(values: np.ndarray) -> np.floating:
+    """`np.median` takes ten times as long."""
+    values = np.sort(values)
+    return (values[(len(values) - 1) // 2] + values[len(values) // 2]) / 2
+
+
 def _round_to_classes(factors: np.ndarray) -> np.ndarray:
-    classes = np.rint(_CLASSES_PER_OCTAVE * np.log2(factors / np.median(factors)))
+    classes = np.rint(_CLASSES_PER_OCTAVE * np.log2(factors / _compute_median(factors)))
     return classes.clip(-_MAX_CLASS, _MAX_CLASS).astype(np.int32)
 
 

@@ -2,262 +2,183 @@
 
 The format is in docs/reference/frames.md.
 The coder is a stack: values are popped in the reverse order of the pushes. A push of an array takes its last
-value first, so the pop returns the array in order.
-"""
+value first, so the pop returns the array in order. The kernels take the two arrays of an `AnsStack`.
 
-from typing import NamedTuple
+A token model is uint32 `starts`: the cumulative frequencies of up to 256 tokens, from 0 to `TOTAL_FREQUENCY`.
+"""
 
 import numpy as np
 
 from splittune.errors import FrameError
 from splittune.kernels.compilation import compile_kernel, export_kernel
-from splittune.kernels.signatures import (
-    Int32Matrix,
-    Int32Vector,
-    Int64Vector,
-    Uint8Matrix,
-    Uint8Vector,
-    Uint32Matrix,
-    Uint32Vector,
-    Uint64Vector,
-)
+from splittune.kernels.signatures import Int32Vector, Uint32Vector, Uint64Vector
 
 TOTAL_FREQUENCY = 2**24
 _TOTAL_FREQUENCY = np.uint64(TOTAL_FREQUENCY)
 _FREQUENCY_BITS = np.uint64(24)
 _WORD_BITS = np.uint64(32)
 _FLUSH_SHIFT = np.uint64(64 - 24)
-_BUCKET_SHIFT = np.uint64(14)
-_LAST_UINT16 = np.uint64(2**16 - 1)
-_UINT16_WIDTH = np.uint64(TOTAL_FREQUENCY // 2**16)
-"""Most of a frame is 16-bit words. Their branch divides by this constant, which compiles to a shift."""
-
-
-class TokenModel(NamedTuple):
-    starts: np.ndarray
-    """uint32 [token_count + 1]: the cumulative frequencies, from 0 to `TOTAL_FREQUENCY`."""
-    bucket_tokens: np.ndarray
-    """uint8: the token of every `2^_BUCKET_SHIFT`th quantile, at which the decoder's search starts."""
-
-
-class BlockModels(NamedTuple):
-    """Several `TokenModel`s, stacked. A value is a token followed by uniform low bits."""
-
-    starts: np.ndarray
-    bucket_tokens: np.ndarray
-    low_bit_counts: np.ndarray
-
-
-def build_model(frequencies: np.ndarray) -> TokenModel:
-    """`frequencies` are at most 256 positive integers that sum to `TOTAL_FREQUENCY`."""
-    starts = np.concatenate([[0], np.cumsum(frequencies)]).astype(np.uint32)
-    quantiles = np.arange(0, TOTAL_FREQUENCY, 1 << int(_BUCKET_SHIFT), dtype=np.uint32)
-    return TokenModel(starts, np.searchsorted(starts[1:], quantiles, "right").astype(np.uint8))
+_MIN_BUCKET_SHIFT = 14
+_ONE = np.uint64(1)
 
 
 class AnsStack:
-    """The words of a stream, and its last 64 bits as the state. Values are flat int32 arrays."""
+    """The words of a stream, and two registers: its last 64 bits as the state, and the count of words."""
 
-    def __init__(self, stream: bytes = b"") -> None:
+    def __init__(self, stream: bytes = b"", value_capacity: int = 0) -> None:
+        """A pushed value emits at most one word. No kernel checks that they stay within `value_capacity`."""
         if stream.endswith(b"\0"):
             raise FrameError("entropy-coded stream ends with a zero byte")
-        padded_stream = stream + bytes(-len(stream) % 4) if stream else bytes(4)
-        self._words = np.frombuffer(padded_stream, "<u4").astype(np.uint32)
-        word_count = max(len(self._words) - 2, 0)
+        word_count = max((len(stream) + 3) // 4 - 2, 0)
+        self.words = np.empty(word_count + value_capacity + 1, np.uint32)
+        self.words[:word_count] = np.frombuffer(stream, "<u4", word_count)
         state = int.from_bytes(stream[4 * word_count :], "little")
-        self._registers = np.array([state, word_count], np.uint64)
-
-    @property
-    def is_empty(self) -> bool:
-        return not self._registers.any()
+        self.registers = np.array([state, word_count], np.uint64)
 
     def serialize(self) -> bytes:
-        state, word_count = self._registers.tolist()
-        return (self._words[:word_count].astype("<u4").tobytes() + state.to_bytes(8, "little")).rstrip(b"\0")
-
-    def push_uniform(self, values: np.ndarray, ranges: np.ndarray) -> None:
-        """Push values from 0 to `ranges - 1`. `ranges` holds one entry for all values, or one for each."""
-        self._reserve_words(len(values))
-        _push_uniform(self._registers, self._words, values, ranges)
-
-    def push_tokens(self, tokens: np.ndarray, model: TokenModel) -> None:
-        self._reserve_words(len(tokens))
-        _push_tokens(self._registers, self._words, tokens, model.starts)
-
-    def pop_uniform(self, count: int, ranges: np.ndarray) -> np.ndarray:
-        return _pop_uniform(self._registers, self._words, count, ranges)
-
-    def pop_tokens(self, count: int, model: TokenModel) -> np.ndarray:
-        return _pop_tokens(self._registers, self._words, count, *model)
-
-    def push_blocks(self, blocks: np.ndarray, model_indexes: np.ndarray, models: BlockModels) -> None:
-        """Push each row with its own model. With one call for each, threads would mostly exchange the GIL."""
-        self._reserve_words(2 * blocks.size)
-        _push_blocks(
-            self._registers,
-            self._words,
-            blocks,
-            model_indexes.astype(np.int64),
-            models.starts,
-            models.low_bit_counts,
-        )
-
-    def pop_blocks(self, block_size: int, model_indexes: np.ndarray, models: BlockModels) -> np.ndarray:
-        return _pop_blocks(self._registers, self._words, block_size, model_indexes.astype(np.int64), *models)
-
-    def _reserve_words(self, value_count: int) -> None:
-        """A value emits at most one word."""
-        word_count = int(self._registers[1])
-        if word_count + value_count > len(self._words):
-            words = np.empty(2 * word_count + value_count + 1024, np.uint32)
-            words[:word_count] = self._words[:word_count]
-            self._words = words
+        state, word_count = self.registers.tolist()
+        return (self.words[:word_count].astype("<u4").tobytes() + state.to_bytes(8, "little")).rstrip(b"\0")
 
 
 @compile_kernel(forceinline=True)
 def _push_interval(
     state: np.uint64, word_count: int, words: np.ndarray, start: np.uint64, frequency: np.uint64
 ) -> tuple[np.uint64, int]:
-    if state >> _FLUSH_SHIFT >= frequency:
-        words[word_count] = np.uint32(state)
-        word_count += 1
-        state >>= _WORD_BITS
-    return (state // frequency << _FREQUENCY_BITS) + state % frequency + start, word_count
+    # An access to `words` inside a branch would make numba count references for every value.
+    words[np.uint64(word_count)] = np.uint32(state)
+    emits_word = state >> _FLUSH_SHIFT >= frequency
+    state = state >> _WORD_BITS if emits_word else state
+    return state + start + state // frequency * (_TOTAL_FREQUENCY - frequency), word_count + int(emits_word)
 
 
 @compile_kernel(forceinline=True)
 def _pop_interval(
     state: np.uint64, word_count: int, words: np.ndarray, start: np.uint64, frequency: np.uint64
 ) -> tuple[np.uint64, int]:
-    state = (state >> _FREQUENCY_BITS) * frequency + state % _TOTAL_FREQUENCY - start
-    # A read of `words` inside a branch would make numba count references for every value.
-    refilled_state = state << _WORD_BITS | words[max(word_count - 1, 0)]
+    state = (state >> _FREQUENCY_BITS) * frequency + (state % _TOTAL_FREQUENCY - start)
+    refilled_state = state << _WORD_BITS | words[np.uint64(max(word_count - 1, 0))]
     needs_word = (state >> _WORD_BITS == 0) & (word_count > 0)
     return refilled_state if needs_word else state, word_count - int(needs_word)
 
 
-@export_kernel()
-def _push_uniform(
-    registers: Uint64Vector, words: Uint32Vector, values: Int32Vector, ranges: Int32Vector
-) -> None:
-    state = registers[0]
-    word_count = int(np.int64(registers[1]))
-    last_value = width = np.uint64(1)
+@compile_kernel()
+def push_bits(registers: np.ndarray, words: np.ndarray, values: np.ndarray, bit_counts: np.ndarray) -> None:
+    """Push uniform values below `2**bit_counts`: uint8, with one entry for all values or one for each."""
+    state, word_count = registers[0], int(np.int64(registers[1]))
+    for index in range(len(values) - 1, -1, -1):
+        shift = _FREQUENCY_BITS - np.uint64(bit_counts[min(index, len(bit_counts) - 1)])
+        start = np.uint64(values[index]) << shift
+        state, word_count = _push_interval(state, word_count, words, start, _ONE << shift)
+    registers[0], registers[1] = state, word_count
+
+
+@compile_kernel()
+def pop_bits(registers: np.ndarray, words: np.ndarray, values: np.ndarray, bit_counts: np.ndarray) -> None:
+    """Fill `values`."""
+    state, word_count = registers[0], int(np.int64(registers[1]))
     for index in range(len(values)):
-        if index < len(ranges):
-            last_value = np.uint64(ranges[-1 - index] - 1)
-            width = _TOTAL_FREQUENCY // np.uint64(ranges[-1 - index])
-        value = np.uint64(values[-1 - index])
-        assert value <= last_value, "a value is outside its range"
-        start = value * width
-        if last_value == _LAST_UINT16:
-            state, word_count = _push_interval(state, word_count, words, start, _UINT16_WIDTH)
-        else:
-            frequency = _TOTAL_FREQUENCY - start if value == last_value else width
-            state, word_count = _push_interval(state, word_count, words, start, frequency)
-    registers[0] = state
-    registers[1] = word_count
+        shift = _FREQUENCY_BITS - np.uint64(bit_counts[min(index, len(bit_counts) - 1)])
+        value = state % _TOTAL_FREQUENCY >> shift
+        state, word_count = _pop_interval(state, word_count, words, value << shift, _ONE << shift)
+        values[index] = value
+    registers[0], registers[1] = state, word_count
+
+
+@compile_kernel()
+def _count_range_bits(value_range: int) -> np.ndarray:
+    """Return the `bit_counts` of a power of 2."""
+    bit_counts = np.zeros(1, np.uint8)
+    while value_range >> bit_counts[0] > 1:
+        bit_counts[0] += 1
+    return bit_counts
 
 
 @export_kernel()
-def _pop_uniform(
-    registers: Uint64Vector, words: Uint32Vector, count: int, ranges: Int32Vector
-) -> Int32Vector:
-    state = registers[0]
-    word_count = int(np.int64(registers[1]))
+def push_uniform(registers: Uint64Vector, words: Uint32Vector, values: Int32Vector, value_range: int) -> None:
+    """Push values from 0 to `value_range - 1`. The last of them takes the remainder of the frequencies."""
+    invalid_count = 0
+    for index in range(len(values)):
+        invalid_count += int(np.uint32(values[index]) >= value_range)
+    assert not invalid_count, "a value is outside its range"
+    if len(values) > 1 and value_range & (value_range - 1) == 0:
+        push_bits(registers, words, values, _count_range_bits(value_range))
+        return
+    state, word_count = registers[0], int(np.int64(registers[1]))
+    width = _TOTAL_FREQUENCY // np.uint64(value_range)
+    for index in range(len(values) - 1, -1, -1):
+        start = np.uint64(values[index]) * width
+        frequency = _TOTAL_FREQUENCY - start if values[index] == value_range - 1 else width
+        state, word_count = _push_interval(state, word_count, words, start, frequency)
+    registers[0], registers[1] = state, word_count
+
+
+@export_kernel()
+def pop_uniform(registers: Uint64Vector, words: Uint32Vector, count: int, value_range: int) -> Int32Vector:
     values = np.empty(count, np.int32)
-    last_value = width = np.uint64(1)
+    if count > 1 and value_range & (value_range - 1) == 0:
+        pop_bits(registers, words, values, _count_range_bits(value_range))
+        return values
+    state, word_count = registers[0], int(np.int64(registers[1]))
+    last_value, width = np.uint64(value_range - 1), _TOTAL_FREQUENCY // np.uint64(value_range)
     for index in range(count):
-        if index < len(ranges):
-            last_value = np.uint64(ranges[index] - 1)
-            width = _TOTAL_FREQUENCY // np.uint64(ranges[index])
-        if last_value == _LAST_UINT16:
-            value = state % _TOTAL_FREQUENCY // _UINT16_WIDTH
-            state, word_count = _pop_interval(state, word_count, words, value * _UINT16_WIDTH, _UINT16_WIDTH)
-        else:
-            value = min(state % _TOTAL_FREQUENCY // width, last_value)
-            frequency = _TOTAL_FREQUENCY - value * width if value == last_value else width
-            state, word_count = _pop_interval(state, word_count, words, value * width, frequency)
+        value = min(state % _TOTAL_FREQUENCY // width, last_value)
+        frequency = _TOTAL_FREQUENCY - value * width if value == last_value else width
+        state, word_count = _pop_interval(state, word_count, words, value * width, frequency)
         values[index] = value
-    registers[0] = state
-    registers[1] = word_count
+    registers[0], registers[1] = state, word_count
     return values
 
 
-@export_kernel()
-def _push_tokens(
-    registers: Uint64Vector, words: Uint32Vector, tokens: Int32Vector, starts: Uint32Vector
-) -> None:
-    state = registers[0]
-    word_count = int(np.int64(registers[1]))
-    for token in tokens[::-1]:
+@compile_kernel()
+def push_tokens(registers: np.ndarray, words: np.ndarray, tokens: np.ndarray, starts: np.ndarray) -> None:
+    """`tokens` is uint8."""
+    state, word_count = registers[0], int(np.int64(registers[1]))
+    for index in range(len(tokens) - 1, -1, -1):
+        token = np.uint64(tokens[np.uint64(index)])
         start = np.uint64(starts[token])
-        frequency = np.uint64(starts[token + 1]) - start
+        frequency = np.uint64(starts[token + _ONE]) - start
         state, word_count = _push_interval(state, word_count, words, start, frequency)
-    registers[0] = state
-    registers[1] = word_count
+    registers[0], registers[1] = state, word_count
 
 
-@export_kernel()
-def _pop_tokens(
-    registers: Uint64Vector, words: Uint32Vector, count: int, starts: Uint32Vector, bucket_tokens: Uint8Vector
-) -> Int32Vector:
-    state = registers[0]
-    word_count = int(np.int64(registers[1]))
-    tokens = np.empty(count, np.int32)
-    for index in range(count):
+@compile_kernel()
+def pop_tokens(registers: np.ndarray, words: np.ndarray, tokens: np.ndarray, starts: np.ndarray) -> None:
+    """Fill uint8 `tokens`."""
+    # A bucket of quantiles holds the interval of its middle, so that most tokens wait for only one load.
+    shift = 20
+    while shift > _MIN_BUCKET_SHIFT and TOTAL_FREQUENCY >> shift < len(tokens) // 2:
+        shift -= 1
+    buckets = np.empty((3, TOTAL_FREQUENCY >> shift), np.uint32)
+    bucket_tokens, bucket_starts, bucket_frequencies = buckets[0], buckets[1], buckets[2]
+    first_bucket = np.int64(0)
+    for index in range(len(starts) - 1):
+        end_bucket = (np.int64(starts[index + 1]) + (1 << shift - 1) - 1) >> shift
+        for bucket in range(np.uint64(first_bucket), np.uint64(end_bucket)):
+            bucket_tokens[bucket], bucket_starts[bucket] = index, starts[index]
+            bucket_frequencies[bucket] = starts[index + 1] - starts[index]
+        first_bucket = end_bucket
+        if end_bucket == len(bucket_tokens):
+            break
+    state, word_count = registers[0], int(np.int64(registers[1]))
+    for index in range(len(tokens)):
         quantile = state % _TOTAL_FREQUENCY
-        token = np.int64(bucket_tokens[quantile >> _BUCKET_SHIFT])
-        while starts[token + 1] <= quantile:
-            token += 1
-        start = np.uint64(starts[token])
-        frequency = np.uint64(starts[token + 1]) - start
+        bucket = quantile >> np.uint64(shift)
+        token = np.int64(bucket_tokens[bucket])
+        start, frequency = np.uint64(bucket_starts[bucket]), np.uint64(bucket_frequencies[bucket])
+        while quantile - start >= frequency:
+            token += 1 if quantile > start else -1
+            start = np.uint64(starts[np.uint64(token)])
+            frequency = np.uint64(starts[np.uint64(token + 1)]) - start
         state, word_count = _pop_interval(state, word_count, words, start, frequency)
         tokens[index] = token
-    registers[0] = state
-    registers[1] = word_count
-    return tokens
+    registers[0], registers[1] = state, word_count
 
 
-@export_kernel(boundscheck=True)
-def _push_blocks(
-    registers: Uint64Vector,
-    words: Uint32Vector,
-    blocks: Int32Matrix,
-    model_indexes: Int64Vector,
-    starts: Uint32Matrix,
-    low_bit_counts: Int64Vector,
-) -> None:
-    tokens = np.empty(blocks.shape[1], np.uint8)
-    low_bits = np.empty(blocks.shape[1], np.int32)
-    for block_index in range(len(blocks) - 1, -1, -1):
-        shift = low_bit_counts[model_indexes[block_index]]
-        for index, value in enumerate(blocks[block_index]):
-            tokens[index] = value >> shift
-            low_bits[index] = value & ((1 << shift) - 1)
-        if shift:
-            _push_uniform(registers, words, low_bits, np.full(1, 1 << shift, np.int32))
-        _push_tokens(registers, words, tokens, starts[model_indexes[block_index]])
-
-
-@export_kernel(boundscheck=True)
-def _pop_blocks(
-    registers: Uint64Vector,
-    words: Uint32Vector,
-    block_size: int,
-    model_indexes: Int64Vector,
-    starts: Uint32Matrix,
-    bucket_tokens: Uint8Matrix,
-    low_bit_counts: Int64Vector,
-) -> Int32Matrix:
-    blocks = np.empty((len(model_indexes), block_size), np.int32)
-    for block_index, model_index in enumerate(model_indexes):
-        shift = low_bit_counts[model_index]
-        tokens = _pop_tokens(registers, words, block_size, starts[model_index], bucket_tokens[model_index])
-        for index, token in enumerate(tokens):
-            blocks[block_index, index] = token << shift
-        if shift:
-            ranges = np.full(1, 1 << shift, np.int32)
-            for index, low_bits in enumerate(_pop_uniform(registers, words, block_size, ranges)):
-                blocks[block_index, index] += low_bits
-    return blocks
+@compile_kernel()
+def build_model(weights: np.ndarray) -> np.ndarray:
+    """Return the token model of float64 probabilities. Token 0 takes what their rounding leaves."""
+    starts = np.empty(len(weights) + 1, np.uint32)
+    starts[0], starts[-1] = 0, TOTAL_FREQUENCY
+    for token in range(len(weights) - 1, 0, -1):
+        starts[token] = starts[token + 1] - 1 - int(weights[token] * (TOTAL_FREQUENCY - len(weights)))
+    return starts

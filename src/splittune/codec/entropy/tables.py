@@ -10,13 +10,11 @@ Frequencies use only IEEE 754 additions, multiplications and divisions in a fixe
 on every processor.
 """
 
-import functools
-
 import numpy as np
 
-from splittune.codec.entropy.ans import TOTAL_FREQUENCY, TokenModel, build_model
-from splittune.kernels.compilation import export_kernel
-from splittune.kernels.signatures import Float64Vector
+from splittune.codec.entropy.ans import TOTAL_FREQUENCY, build_model
+from splittune.kernels.compilation import compile_kernel, export_kernel
+from splittune.kernels.signatures import Float64Matrix
 
 DIRECT_MAGNITUDE_COUNT = 16
 MAX_MAGNITUDE = 2**24 - 1
@@ -41,8 +39,8 @@ _POINTS = TOKEN_SIGNS * (CLASS_STARTS[TOKEN_CLASSES] - 0.5 + TOKEN_WIDTHS * _POI
 
 
 # No `fastmath` flag may be set here: each would let the compiler change the rounding.
-@export_kernel()
-def _compute_probabilities(table_index: int, offset_index: int, token_count: int) -> Float64Vector:
+@compile_kernel()
+def _compute_probabilities(table_index: int, offset_index: int, token_count: int) -> np.ndarray:
     """Return float64 [token_count], by the midpoint rule."""
     scale_index, shape_index = divmod(table_index, SHAPE_COUNT)
     squaring_count = _SHAPE_SQUARING_COUNTS[shape_index]
@@ -62,24 +60,30 @@ def _compute_probabilities(table_index: int, offset_index: int, token_count: int
     for token in range(token_count):
         weights[token] *= TOKEN_WIDTHS[token]
         total += weights[token]
-    return weights / total
+    for token in range(token_count):
+        weights[token] /= total
+    return weights
 
 
-@functools.lru_cache(maxsize=1024)
-def build_token_model(table_index: int, offset_index: int, token_count: int) -> TokenModel:
+@compile_kernel()
+def build_token_model(table_index: int, offset_index: int, token_count: int) -> np.ndarray:
     """Return the model of a table, cut to its first `token_count` tokens (at least 2)."""
-    probabilities = _compute_probabilities(table_index, offset_index, token_count)
-    frequencies = 1 + (probabilities * (TOTAL_FREQUENCY - token_count)).astype(np.int64)
-    frequencies[0] += TOTAL_FREQUENCY - frequencies.sum()
-    return build_model(frequencies)
+    return build_model(_compute_probabilities(table_index, offset_index, token_count))
 
 
-def _compute_token_costs(offset_index: int) -> np.ndarray:
-    """Return the bits of each token under each table, float32 [TOKEN_COUNT, table_count]."""
-    tables = range(SCALE_COUNT * SHAPE_COUNT)
-    probabilities = np.array([_compute_probabilities(table, offset_index, TOKEN_COUNT) for table in tables])
-    return np.ascontiguousarray(-np.log2(probabilities + 1 / TOTAL_FREQUENCY).T, dtype=np.float32)
+@export_kernel()
+def _list_probabilities(offset_index: int) -> Float64Matrix:
+    probabilities = np.empty((TOKEN_COUNT, SCALE_COUNT * SHAPE_COUNT))
+    for table in range(probabilities.shape[1]):
+        for token, value in enumerate(_compute_probabilities(table, offset_index, np.int64(TOKEN_COUNT))):
+            probabilities[token, table] = value
+    return probabilities
 
 
-TOKEN_COSTS = np.array([_compute_token_costs(offset_index) for offset_index in range(CENTRED + 1)])
-"""For the encoder's choice of a table. Computed on import, so that forked phones share the memory."""
+TOKEN_COSTS = np.array(
+    [
+        -np.log2(_list_probabilities(index) + 1 / TOTAL_FREQUENCY).astype(np.float32)
+        for index in range(CENTRED + 1)
+    ]
+)
+"""The bits of [offset index, token, table], for the encoder. Computed on import, so that forks share them."""
