@@ -104,14 +104,13 @@ async def test_idle_leader_writes_nothing_and_notices_its_successor():
 @on_virtual_clock
 async def test_deferred_commits_share_the_idle_check_and_still_notice_a_successor():
     network = Network(1)
-    leader = await start_leader(network)
+    await (await start_leader(network)).close()
     get_time = asyncio.get_running_loop().time
 
     async def commit_repeatedly():
         while True:
             await leader.commit(is_deferred=True)
 
-    await leader.close()
     leader = await LogFollower(network.connect()).claim(collection_interval_seconds=None)
     tasks = [asyncio.create_task(commit_repeatedly()) for _ in range(10)]
     request_count = count_requests(leader.stores, "list_objects")

@@ -11,6 +11,7 @@ from splittune.references.names import ReferenceOwner, build_reference_name, par
 from splittune.references.pages import build_page_id
 from splittune.run.reference_sweep import ReferenceSweep
 from tests.cluster_harness import list_files
+from tests.commitlog.network import run_on_virtual_clock
 from tests.ledger.fixtures import (
     PLANNED_TOKEN_COUNT,
     TRAINING,
@@ -120,3 +121,29 @@ def test_references_of_absent_and_sealed_runs_are_deleted_on_every_page(harness,
     ledger.set_run_state(RunState.DRAINING)
     assert ledger.seal_run()
     assert not harness.sweep_references()
+
+
+def test_bucket_is_swept_seldom_until_the_log_grows():
+    log_index, list_times = 5, []
+
+    class EmptyBucket:
+        is_billed = True
+
+        async def list_page(self, prefix, start_after):
+            list_times.append(asyncio.get_running_loop().time())
+            return []
+
+    async def call_operation(operation, run_id):
+        return log_index
+
+    async def run_scenario():
+        nonlocal log_index
+        task = asyncio.create_task(ReferenceSweep(EmptyBucket(), b"log", call_operation).sweep_forever())
+        await asyncio.sleep(100.5)
+        assert 5 <= len(list_times) <= 10
+        log_index += 1
+        await asyncio.sleep(1)
+        assert list_times[-1] > 100.5
+        task.cancel()
+
+    run_on_virtual_clock(run_scenario())

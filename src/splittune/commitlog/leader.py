@@ -44,6 +44,9 @@ ENTRY_OVERHEAD_BYTES = 4096
 MIN_SNAPSHOT_INTERVAL_BYTES = 2 * 2**20
 """At most 512 entries, each of which costs a cold start one request for each copy that it tries."""
 SNAPSHOT_TO_REPLAY_RATIO = 8
+SHORT_REPLAY_BYTES = 32 * 2**20
+"""It takes about 1.5 s. Up to it, the ratio is 2, since a busy leader would otherwise write snapshots without
+a pause."""
 
 
 @dataclasses.dataclass
@@ -116,7 +119,9 @@ class LogLeader(ChainReader):
 
     @property
     def _max_replay_size_bytes(self) -> int:
-        return max(MIN_SNAPSHOT_INTERVAL_BYTES, self.snapshot_size_bytes // SNAPSHOT_TO_REPLAY_RATIO)
+        size_bytes = self.snapshot_size_bytes
+        short_bytes = min(size_bytes // 2, SHORT_REPLAY_BYTES)
+        return max(MIN_SNAPSHOT_INTERVAL_BYTES, short_bytes, size_bytes // SNAPSHOT_TO_REPLAY_RATIO)
 
     def request_snapshot(self) -> None:
         """Make a snapshot due. The new entry lets successors know, and its name sort after all others."""

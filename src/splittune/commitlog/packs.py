@@ -16,7 +16,8 @@ from splittune.errors import ObjectLostError, StoreUnavailableError
 from splittune.objects.interface import Listing
 
 PACK_SIZE_BYTES = 4 * 2**20
-MAX_PACK_ENTRY_COUNT = 4096
+MAX_PACK_ENTRY_COUNT = 1024
+"""Each commit lists `log/`, for which MinIO reads the names of all entries that have their own objects."""
 
 
 def select_full_pack(contents: list[bytes]) -> list[bytes]:

@@ -26,6 +26,7 @@ from splittune.commitlog.format import (
 from splittune.commitlog.store_set import StoreSet
 from splittune.errors import ObjectLostError, StoreUnavailableError
 from splittune.futures import run_until_first_ends
+from splittune.objects.interface import bills_requests
 
 if TYPE_CHECKING:
     from splittune.commitlog.leader import LogLeader
@@ -36,6 +37,8 @@ READ_BYTES_PER_SECOND = 2 * 2**20
 SUSPECT_PASSES_PER_INTERVAL = 10
 PARTIAL_PACK_BYTES_PER_SECOND = 2**20
 CONCURRENT_READ_COUNT = 32
+IDLE_PAUSE_INTERVAL_COUNT = 2
+"""Between two reads of one loop from an idle bucket. The collector's listings still find missing objects."""
 
 logger = logging.getLogger(__name__)
 
@@ -48,6 +51,7 @@ class Scrubber:
         self._interval_seconds = interval_seconds
         self._copied_count = leader.chain.next_index
         self._has_marker = False
+        self._is_billed = any(bills_requests(member.store) for member in self._stores.members)
 
     async def run(self) -> None:
         """Each kind of object has its own loop, so that a long history does not delay the others."""
@@ -85,7 +89,7 @@ class Scrubber:
     async def _check_suspects(self) -> None:
         names = {*self._stores.suspect_names, *self._chain.lost_names}
         self._stores.suspect_names.clear()
-        await self._check_objects(sorted(names))
+        await self._check_objects(sorted(names), may_idle=False)
 
     async def _check_entries(self) -> None:
         indices = range(self._chain.packed_count, self._chain.next_index)
@@ -97,16 +101,24 @@ class Scrubber:
         offset = int(secrets.token_hex(4), 16) % max(len(names), 1)
         await self._check_objects(names[offset:] + names[:offset])
 
-    async def _check_objects(self, names: Iterable[str]) -> None:
+    async def _check_objects(self, names: Iterable[str], *, may_idle: bool = True) -> None:
         for name in names:
-            with contextlib.suppress(StoreUnavailableError):
-                await self._check_object(name)
+            if name in self._chain.live_blobs or self._chain.find_unpacked_entry(name):
+                with contextlib.suppress(StoreUnavailableError):
+                    await self._check_object(name)
+                if may_idle:
+                    await self._pause_while_idle()
+
+    async def _pause_while_idle(self) -> None:
+        """The log counts as idle once all its entries have their second copy."""
+        for _ in range(IDLE_PAUSE_INTERVAL_COUNT * SUSPECT_PASSES_PER_INTERVAL if self._is_billed else 0):
+            if self._copied_count != self._chain.next_index:
+                return
+            await asyncio.sleep(self._interval_seconds / SUSPECT_PASSES_PER_INTERVAL)
 
     async def _check_object(self, name: str) -> None:
         """Pause only if the object's state was known, since damage is seldom confined to one object."""
         chain = self._chain
-        if name not in chain.live_blobs and not chain.find_unpacked_entry(name):
-            return
         try:
             content = await self._stores.read_object(name)
         except ObjectLostError:
@@ -135,6 +147,7 @@ class Scrubber:
             logger.error("%s", self._stores.create_loss_error(name))
 
     async def _check_snapshot(self) -> None:
+        await self._pause_while_idle()
         is_expected = self._leader.snapshot_size_bytes > 0
         name = await snapshots.find_newest_manifest(self._stores)
         with contextlib.suppress(ObjectLostError):
@@ -142,6 +155,7 @@ class Scrubber:
                 content = await self._stores.read_object(name)
                 await _pause_after_read(content)
                 for part_name in decode_object(name, content, snapshots.Manifest).part_names:
+                    await self._pause_while_idle()
                     await _pause_after_read(await self._stores.read_object(part_name))
             if name or not is_expected:
                 return

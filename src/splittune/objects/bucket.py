@@ -34,6 +34,7 @@ _CLIENT_OPTION_PATTERN = re.compile(
 class BucketStore:
     """The URL's query holds obstore's options. The provider's variables are their defaults."""
 
+    is_billed = True
     _runtime_process_id = 0
     """The process in which obstore has started its threads."""
 

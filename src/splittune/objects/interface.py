@@ -67,6 +67,11 @@ class ObjectStore(Protocol):
         """Release the connections."""
 
 
+def bills_requests(store: object) -> bool:
+    """Whether each request costs money, so that an idle deployment should send few."""
+    return getattr(store, "is_billed", False)
+
+
 def seal_object(name: str, content: bytes) -> bytes:
     """Return `content` preceded by a SHA-256 checksum of the name and the content."""
     return _compute_checksum(name, content) + content

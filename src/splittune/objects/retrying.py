@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from splittune.errors import StoreUnavailableError
-from splittune.objects.interface import Listing, ObjectStore
+from splittune.objects.interface import Listing, ObjectStore, bills_requests
 
 RETRY_DELAYS_SECONDS = (0.0, 0.02, 0.08, 0.3)
 MAX_TIMEOUT_RETRY_COUNT = 2
@@ -23,6 +23,7 @@ class RetryingStore:
     """
 
     def __init__(self, store: ObjectStore, timeout_seconds: float, *, retries_timeouts: bool) -> None:
+        self.is_billed = bills_requests(store)
         self._store = store
         self._timeout_seconds = timeout_seconds
         self._retries_timeouts = retries_timeouts

@@ -17,6 +17,7 @@ from splittune.files import DECODE_ERRORS
 from splittune.ledger.operations import deployment, enrolment, phones
 from splittune.ledger.records import DeploymentView, RunState
 from splittune.objects.cache import CACHE_PAGE_NAME_COUNT, CacheStore, delete_prefix
+from splittune.objects.interface import bills_requests
 from splittune.references.names import ReferenceOwner, build_phone_prefix, parse_reference_name
 from splittune.references.pages import list_page_ids
 
@@ -24,6 +25,8 @@ MIN_PAUSE_SECONDS = 0.1
 MAX_PAUSE_SECONDS = 1.0
 IDLE_RATIO = 19
 """Between these pauses, a pass takes a twentieth of the time, since a member's listings delay its commits."""
+IDLE_PAUSE_COUNT = 15
+"""The pauses after each page of a bucket, while the log is as it was before the last complete pass."""
 MAX_ORDERS_PER_PAGE = 256
 CURSOR_NAME = "applied-orders"
 
@@ -42,14 +45,32 @@ class ReferenceSweep:
         self._start_after = ""
         self._cursor = (0, 0)
         """The ledger's generation, and the number of its revocations that have been applied."""
+        self._pass_log_index = self._swept_log_index = -1
+        """When the current pass began, and the last complete one."""
 
     async def sweep_forever(self, is_enabled: Callable[[], bool] = lambda: True) -> NoReturn:
         while True:
             start_time, pause_seconds = time.monotonic(), MAX_PAUSE_SECONDS
             with contextlib.suppress(SplittuneError):
-                if is_enabled() and await self.sweep_page():
+                if is_enabled() and await self._sweep_page_when_due():
                     pause_seconds = max(IDLE_RATIO * (time.monotonic() - start_time), MIN_PAUSE_SECONDS)
             await asyncio.sleep(min(pause_seconds, MAX_PAUSE_SECONDS))
+
+    async def _sweep_page_when_due(self) -> bool:
+        if not bills_requests(self._store):
+            return await self.sweep_page()
+        for _ in range(IDLE_PAUSE_COUNT):
+            if (index := await self._call_operation(deployment.peek_log_index, b"")) != self._swept_log_index:
+                break
+            await asyncio.sleep(MAX_PAUSE_SECONDS)
+        self._pass_log_index = self._pass_log_index if self._start_after else index
+        try:
+            has_pages = await self.sweep_page()
+        except SplittuneError:
+            self._pass_log_index = self._swept_log_index = -1
+            raise
+        self._swept_log_index = self._swept_log_index if has_pages else self._pass_log_index
+        return has_pages
 
     async def sweep_page(self) -> bool:
         """Return whether the pass has further pages."""

@@ -65,6 +65,11 @@ def read_deployment_view(state: LedgerState) -> DeploymentView:
 
 
 @peek
+def peek_log_index(state: LedgerState) -> int:
+    return state.get_log_index()
+
+
+@peek
 def list_missing_file_parts(state: LedgerState, digests: Sequence[bytes]) -> list[bytes]:
     names = state.deployment.summary.file_parts
     return [digest for digest in digests if digest not in names or names[digest] in state.lost_names]
