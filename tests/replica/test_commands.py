@@ -1,12 +1,16 @@
 """`splittune store` as an operator uses it: one process for each member."""
 
 import contextlib
+import os
 import re
+import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
+from splittune.replica.repair import MAX_LAG_SECONDS
 from tests.deploy.scraping import MONITORING_DIRECTORY, ROOT, is_healthy, scrape_samples
 from tests.faults.proxy import reserve_port
 from tests.polling import wait_until
@@ -77,9 +81,22 @@ def test_members_export_the_metrics_of_the_alerts_and_restart_in_turn_without_a_
                 wait_until(lambda: count_copies(2) == 2)
                 status = run_store_command(tmp_path / "2", "status").stdout
                 assert f"{hosts[index]}: unreachable" in status
-                start_member(index)
+                members[index] = start_member(index)
                 wait_until(lambda: is_healthy(metrics_addresses[index]))  # noqa: B023
             assert load.find_violations() == set()
+        wait_until(
+            lambda: "healthy; complete up to log entry" in run_store_command(tmp_path / "2", "status").stdout
+        )
         wait_until(lambda: "keeps 3 copies" in run_store_command(tmp_path / "1", "status").stdout)
+
+        # A member that is paused, and then cannot reach a peer, knows nothing about the commits meanwhile.
+        with contextlib.ExitStack() as pauses:
+            for member in members:
+                member.send_signal(signal.SIGSTOP)
+                pauses.callback(member.send_signal, signal.SIGCONT)
+                os.waitid(os.P_PID, member.pid, os.WSTOPPED)
+            time.sleep(MAX_LAG_SECONDS)
+            members[2].send_signal(signal.SIGCONT)
+            assert not is_healthy(metrics_addresses[2])
     result = run_store_command(tmp_path / "1", "status")
     assert (result.returncode, result.stdout) == (2, "")

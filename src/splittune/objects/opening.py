@@ -69,12 +69,14 @@ def open_cache_stores(settings: StoreSettings, directory_budget_bytes: float = m
         case StoreKind.REPLICAS:
             from splittune.objects.cache_member import MemberCache
 
-            clients = open_replica_clients(url, settings.timeout_seconds)
+            clients = open_replica_clients(url, settings.timeout_seconds, is_cache=True)
             return [MemberCache(client) for client in sorted(clients, key=lambda client: client.address)]
     return []
 
 
-def open_replica_clients(url: str, timeout_seconds: float) -> "list[ReplicaClient]":
+def open_replica_clients(
+    url: str, timeout_seconds: float, *, is_cache: bool = False
+) -> "list[ReplicaClient]":
     from splittune.objects.replica_client import create_replica_clients
 
     password, hosts = parse_replicas_url(url)
@@ -84,7 +86,7 @@ def open_replica_clients(url: str, timeout_seconds: float) -> "list[ReplicaClien
         raise ConfigurationError(
             f"the store url has the hosts {', '.join(hosts)}; it must name all {MEMBER_COUNT} members"
         )
-    return create_replica_clients(addresses, password, timeout_seconds)
+    return create_replica_clients(addresses, password, timeout_seconds, is_cache=is_cache)
 
 
 async def clear_tombstones(settings: StoreSettings) -> None:

@@ -13,6 +13,7 @@ from splittune.errors import StoreUnavailableError
 from splittune.objects.interface import Listing
 from splittune.objects.limits import compute_transfer_timeout
 from splittune.objects.replica_protocol import (
+    CACHE_ALPN_PROTOCOL,
     MEMBER_HEADER,
     PATH_PREFIX,
     AddedNames,
@@ -151,8 +152,10 @@ class ReplicaClient:
 
 
 def create_replica_clients(
-    addresses: Sequence[MemberAddress], password: str, timeout_seconds: float
+    addresses: Sequence[MemberAddress], password: str, timeout_seconds: float, *, is_cache: bool = False
 ) -> list[ReplicaClient]:
     context = create_tls_context(password, is_server=False)
+    if is_cache:
+        context.set_alpn_protocols([CACHE_ALPN_PROTOCOL])
     addresses_by_member: dict[str, MemberAddress] = {}
     return [ReplicaClient(address, context, timeout_seconds, addresses_by_member) for address in addresses]

@@ -23,6 +23,8 @@ from splittune.objects.interface import Listing
 PATH_PREFIX = "/v2/"
 MEMBER_HEADER = "Splittune-Member"
 """Each reply names its member, so that a client never counts one as two."""
+CACHE_ALPN_PROTOCOL = "splittune-cache"
+"""A client of the cache offers it in its first TLS message, which is not encrypted."""
 PAGE_NAME_COUNT = 5000
 """The most names in a request, and in a page of a listing apart from a log's newest ones."""
 

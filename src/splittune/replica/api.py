@@ -30,6 +30,7 @@ MAX_SMALL_BODY_BYTES = 2 * 2**20
 MAX_BULK_TRANSFER_COUNT = 24
 """Reads and writes that use the disk at the same time. Those of a log's entries and claims do not count."""
 BODY_TIMEOUT_SECONDS = 30.0
+READ_BUFFER_BYTES = 2**22
 _MIN_THREADED_CHECKSUM_BYTES = 2**17
 
 
@@ -42,17 +43,13 @@ class MemberApi:
         was_complete: Callable[[], bool],
     ) -> None:
         self._member = member
-        self._member_name = member_name
         self._get_status = get_status
         self._was_complete = was_complete
         self._free_transfers = asyncio.Semaphore(MAX_BULK_TRANSFER_COUNT)
-        self._request_count = 0
         self._pending_bytes = 0
         self.write_times: dict[str, float] = {}
         """When a client last wrote to each log."""
-        self.application = web.Application(
-            middlewares=[self._handle_request], client_max_size=MAX_SMALL_BODY_BYTES
-        )
+        self.application = create_application(member_name)
         self.application.add_routes(
             [
                 web.put(PATH_PREFIX + "objects/{name:.+}", self._put_object),
@@ -67,24 +64,6 @@ class MemberApi:
                 web.get(PATH_PREFIX + "status", self._send_status),
             ]
         )
-
-    @web.middleware
-    async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        self._request_count += 1
-        try:
-            if self._request_count > MAX_REQUEST_COUNT:
-                raise web.HTTPServiceUnavailable(text=f"it has {MAX_REQUEST_COUNT} requests in progress")
-            response = await handler(request)
-        except web.HTTPNotFound:
-            response = web.Response(status=404, text="it runs another release of splittune")
-        except web.HTTPException as error:
-            response = web.Response(status=error.status, text=error.text)
-        except OSError as error:
-            response = web.Response(status=503, text=error.strerror or "the request's body did not arrive")
-        finally:
-            self._request_count -= 1
-        response.headers[MEMBER_HEADER] = self._member_name
-        return response
 
     @contextlib.asynccontextmanager
     async def _wait_for_disk(self, request: web.Request, name: str = "") -> AsyncIterator[None]:
@@ -171,6 +150,34 @@ class MemberApi:
 
     async def _send_status(self, request: web.Request) -> web.Response:
         return web.Response(body=msgspec.msgpack.encode(self._get_status()))
+
+
+def create_application(member_name: str) -> web.Application:
+    """Return an application without routes, which limits its requests, and names the member in each reply."""
+    request_count = 0
+
+    @web.middleware
+    async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        nonlocal request_count
+        request_count += 1
+        try:
+            if request_count > MAX_REQUEST_COUNT:
+                raise web.HTTPServiceUnavailable(text=f"it has {MAX_REQUEST_COUNT} requests in progress")
+            response = await handler(request)
+        except web.HTTPNotFound:
+            response = web.Response(status=404, text="it runs another release of splittune")
+            # If the first packet of a connection to the cache was tiny, the next connection may succeed.
+            response.force_close()
+        except web.HTTPException as error:
+            response = web.Response(status=error.status, text=error.text)
+        except OSError as error:
+            response = web.Response(status=503, text=error.strerror or "the request's body did not arrive")
+        finally:
+            request_count -= 1
+        response.headers[MEMBER_HEADER] = member_name
+        return response
+
+    return web.Application(middlewares=[handle_request], client_max_size=MAX_SMALL_BODY_BYTES)
 
 
 def require_name(name: str) -> str:

@@ -12,9 +12,9 @@ from collections.abc import Callable
 from aiohttp import web
 
 from splittune.config.replicated_store import MemberSettings
-from splittune.errors import ConfigurationError
 from splittune.event_loop import cancel_requests_at_shutdown, run_server_loop
 from splittune.files import lock_directory, replace_file
+from splittune.futures import run_until_first_ends
 from splittune.monitoring import serve_monitoring
 from splittune.objects.files import ObjectDirectory
 from splittune.objects.replica_client import create_replica_clients
@@ -25,9 +25,10 @@ from splittune.objects.replica_protocol import (
     derive_password,
 )
 from splittune.processes import raise_open_file_limit
-from splittune.replica.api import MemberApi
-from splittune.replica.cache_api import CacheApi
+from splittune.replica.api import READ_BUFFER_BYTES, MemberApi
+from splittune.replica.cache_process import CacheProcess
 from splittune.replica.disk import MemberDisk
+from splittune.replica.listener import ConnectionServer, open_listener
 from splittune.replica.member import Member
 from splittune.replica.repair import MAX_LAG_SECONDS, Repairer
 from splittune.replica.scrub import Scrubber
@@ -68,8 +69,7 @@ class _MemberProcess:
             self._member, str(settings.address), self._update_status, lambda: self._repairer.was_complete
         )
         self._scrubber = Scrubber(self._member, self._repairer)
-        self._cache_api = CacheApi(disk.directory)
-        self._api.application.add_routes(self._cache_api.list_routes())
+        self._cache = CacheProcess(disk.directory, str(settings.address), self._password)
         self._disk_error = ""
         self._disk_metrics: dict[str, float] = {}
         self._probe_time = time.monotonic()
@@ -86,23 +86,15 @@ class _MemberProcess:
         with contextlib.suppress(OSError):
             self._disk.objects.delete_partial_files(0)
         cancel_requests_at_shutdown(self._api.application, 1.0)
-        runner = web.AppRunner(self._api.application, access_log=None, read_bufsize=2**22)
+        runner = web.AppRunner(self._api.application, access_log=None, read_bufsize=READ_BUFFER_BYTES)
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(self._member.close)
-            stack.push_async_callback(self._cache_api.cache.close)
             for peer in self._peers:
                 stack.push_async_callback(peer.close)
             await runner.setup()
             stack.push_async_callback(runner.cleanup)
-            context = create_tls_context(self._password, is_server=True)
-            try:
-                await web.TCPSite(
-                    runner, settings.listen_host, settings.address.port, ssl_context=context
-                ).start()
-            except OSError as error:
-                raise ConfigurationError(
-                    f"cannot listen on port {settings.address.port}: {error.strerror}"
-                ) from None
+            server = ConnectionServer(runner, create_tls_context(self._password, is_server=True))
+            listener = stack.enter_context(open_listener(settings.listen_host, settings.address.port))
             stack.enter_context(
                 serve_monitoring(
                     settings.metrics_address,
@@ -112,22 +104,16 @@ class _MemberProcess:
                 )
             )
             logger.info("store member %s is serving %s", settings.address, settings.directory)
-            loops = (
+            await run_until_first_ends(
                 stop.wait(),
+                self._cache.run_forever(),
+                server.accept_forever(listener, self._cache.send_connection),
                 self._repairer.repair_forever(),
                 self._scrubber.scan_forever(),
                 self._scrubber.scrub_forever(),
                 self._probe_forever(),
                 self._report_forever(),
             )
-            tasks = list(map(asyncio.ensure_future, loops))
-            try:
-                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-                done.pop().result()
-            finally:
-                for task in tasks:
-                    task.cancel()
-                await asyncio.wait(tasks)
 
     async def _probe_forever(self) -> None:
         while True:
