@@ -127,9 +127,9 @@ def test_follower_that_searches_for_the_leader_counts_as_no_shard(access):
 def test_shard_that_waits_for_a_slow_store_does_not_depose_the_leader(access, monkeypatch):
     commit, has_recovered = LogLeader.commit, asyncio.Event()
 
-    async def commit_after_recovery(leader):
+    async def commit_after_recovery(leader, **options):
         await has_recovered.wait()
-        return await commit(leader)
+        return await commit(leader, **options)
 
     async def scenario(servers):
         await start_leader_and_follower(servers)

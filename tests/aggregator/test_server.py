@@ -366,7 +366,9 @@ def test_commit_interval_keeps_all_aggregators_within_the_write_budget(access, a
     settings = dataclasses.replace(access.store, write_budget_bytes_per_second=2000)
 
     async def commit_twice(ledger):
-        combiner = CommitCombiner(ledger, settings, lambda commit: None, lambda: aggregator_count, lambda: 1)
+        combiner = CommitCombiner(
+            ledger, settings, lambda submission: False, lambda: aggregator_count, lambda: 1
+        )
         task = asyncio.create_task(combiner.run())
         for index in range(2):
             await combiner.commit_submission(build_steps_submission([index]))

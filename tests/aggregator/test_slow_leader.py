@@ -1,19 +1,26 @@
 """A large fleet must not answer a slow leader with more requests or connections."""
 
 import asyncio
+from collections import Counter
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splittune.aggregator.api import _Connection
 from splittune.aggregator.leadership import Leadership
 from splittune.errors import NotLeaderError, StoreUnavailableError
+from splittune.ledger import client
+from splittune.ledger.node import LedgerNode
 from splittune.ledger.records import ShardLease, Stream
 from splittune.protocol import aggregation
 from splittune.protocol.aggregation import AggregatorContact, Membership
 from splittune.shard import aggregator_client
 from splittune.shard.aggregator_client import AggregatorClient
-from tests.aggregator.local_servers import create_access, run_with_servers
+from tests.aggregator.local_servers import create_access, run_with_servers, wait_for_condition
+from tests.aggregator.test_server import build_steps_submission, use_only_follower
+from tests.ledger.fixtures import RUN_ID, build_receipt
 
 CONTACTS = tuple(
     AggregatorContact(url=f"https://{index}.test", certificate_digest=bytes(32), access_token=b"")
@@ -34,11 +41,11 @@ def list_asked_contacts(monkeypatch, aggregator_lists, error):
 
     async def request_versions():
         for _ in CONTACTS:
-            await client.wait_for_version(bytes(16), Stream.SHARD, 0)
+            await aggregators_client.wait_for_version(bytes(16), Stream.SHARD, 0)
 
-    client = AggregatorClient(SimpleNamespace(send_request=refuse_request), 5)
+    aggregators_client = AggregatorClient(SimpleNamespace(send_request=refuse_request), 5)
     for aggregators in aggregator_lists:
-        client.follow_membership(Membership(SHARDS, aggregators), "00")
+        aggregators_client.follow_membership(Membership(SHARDS, aggregators), "00")
     asyncio.run(request_versions())
     return contacts
 
@@ -82,3 +89,60 @@ def test_abandoned_renewals_cost_a_stalled_leader_no_new_connections(tmp_path, m
 
     run_with_servers(create_access(tmp_path), scenario)
     assert len(connections) <= 1
+
+
+def test_known_duplicate_does_not_make_other_submissions_be_summed_again(tmp_path, monkeypatch):
+    combine_sums, group_sizes = client.combine_sums, []
+
+    def record_group(run, stream, sums):
+        group_sizes.append(len(sums))
+        return combine_sums(run, stream, sums)
+
+    async def scenario(servers):
+        (follower,) = set(servers.tasks) - {servers.get_leader()}
+        await servers.aggregators.commit_submission(build_steps_submission([0]))
+        await wait_for_condition(lambda: follower.collect_metrics().get(f"unclaimed_tokens@{RUN_ID.hex()}"))
+        monkeypatch.setattr(client, "combine_sums", record_group)
+        combiner = follower._runs[RUN_ID].combiner
+        commits = (combiner.commit_submission(build_steps_submission([index])) for index in range(5))
+        assert await asyncio.gather(*commits) == [[build_receipt()]] * 5
+
+    run_with_servers(create_access(tmp_path), scenario, 2, optimizers={})
+    assert sorted(group_sizes) == [1, 4]
+
+
+def test_leader_reads_no_small_sum_from_the_store(tmp_path, monkeypatch):
+    read_blobs, contents = LedgerNode.read_blobs, []
+
+    async def record_blobs(node, names):
+        contents.extend(blobs := await read_blobs(node, names))
+        return blobs
+
+    async def scenario(servers):
+        use_only_follower(servers)
+        await servers.aggregators.commit_submission(submission)
+        while await servers.aggregators.wait_for_version(RUN_ID, Stream.SHARD, 0) is None:
+            pass
+
+    submission = build_steps_submission(range(3))
+    monkeypatch.setattr(LedgerNode, "read_blobs", record_blobs)
+    run_with_servers(create_access(tmp_path), scenario, 2)
+    assert contents and submission.shard_sum.gradient_sum not in contents
+
+
+@pytest.mark.parametrize(("sum_bytes", "follower_count"), [(4096, 2), (2**21, 3)])
+def test_fleet_with_small_sums_uses_fewer_followers(sum_bytes, follower_count):
+    submission = build_steps_submission([0])
+    submission = replace(submission, shard_sum=replace(submission.shard_sum, gradient_sum=bytes(sum_bytes)))
+
+    async def find_contact(shard_id):
+        transport = mock.AsyncMock()
+        transport.send_request.return_value = aggregation.encode_outcomes([])
+        aggregators = AggregatorClient(transport, 60)
+        for _ in range(2):
+            aggregators.follow_membership(Membership(SHARDS[:60], CONTACTS), shard_id)
+            await aggregators.commit_submission(submission)
+        return transport.send_request.call_args.args[0]
+
+    counts = Counter(asyncio.run(find_contact(lease.shard_id)) for lease in SHARDS[:60])
+    assert counts == dict.fromkeys(CONTACTS[1 : 1 + follower_count], 60 // follower_count)

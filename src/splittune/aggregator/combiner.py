@@ -9,16 +9,16 @@ from typing import NoReturn
 
 from splittune.config.store import StoreSettings
 from splittune.errors import LedgerRollbackError, RunNotFoundError, StoreUnavailableError
-from splittune.ledger.client import GroupCommit, Ledger
+from splittune.ledger.client import Ledger
 from splittune.ledger.records import Outcome
 from splittune.ledger.submissions import Submission, compute_commit_interval
 from splittune.monitoring import create_counters
-from splittune.protocol.commit_pipeline import CommitPipeline
+from splittune.protocol.commit_pipeline import LARGE_SUM_BYTES, MAX_COMMIT_COUNT, CommitPipeline
 
-MAX_COMMIT_COUNT = 6
-MAX_FLEET_COMMITS_PER_SECOND = 30
-"""Of the aggregators beyond `UNPACED_AGGREGATOR_COUNT`. The leader adds the sums of every commit."""
-UNPACED_AGGREGATOR_COUNT = 3
+WRITER_INTERVAL_SECONDS = 0.025
+"""Between an aggregator's commits, for each other one that commits. Each costs the store two blobs."""
+MIN_COMMIT_COST_BYTES = LARGE_SUM_BYTES // 2
+"""The store's requests make a smaller commit cost as much as this."""
 
 
 class CommitCombiner:
@@ -28,11 +28,14 @@ class CommitCombiner:
         self,
         ledger: Ledger,
         settings: StoreSettings,
-        on_commit: Callable[[GroupCommit], None],
+        has_saved_update: Callable[[Submission], bool],
         count_writers: Callable[[], int],
         count_aggregators: Callable[[], int],
     ) -> None:
-        """A writer is a busy run on one aggregator. All share `write_budget_bytes_per_second`."""
+        """A writer is a busy run on one aggregator. All share `write_budget_bytes_per_second`.
+
+        `count_aggregators` counts those that commit. `has_saved_update` may miss the latest updates.
+        """
         self._settings = settings
         self._count_writers = count_writers
         self._count_aggregators = count_aggregators
@@ -40,10 +43,10 @@ class CommitCombiner:
         self.commit_time = -math.inf
         """When the last commit began."""
         self._ledger = ledger
-        self._on_commit = on_commit
+        self._has_saved_update = has_saved_update
         self._queued: dict[asyncio.Future[list[Outcome | None]], Submission] = {}
-        self._pipeline = CommitPipeline(MAX_COMMIT_COUNT)
-        self._executor = ThreadPoolExecutor(MAX_COMMIT_COUNT, thread_name_prefix="group-commit")
+        self._pipeline = CommitPipeline()
+        self._executor = ThreadPoolExecutor(2 * MAX_COMMIT_COUNT, thread_name_prefix="group-commit")
 
     def collect_metrics(self) -> dict[str, float]:
         return {
@@ -56,7 +59,8 @@ class CommitCombiner:
         """Return once the commit is confirmed. Cancelling drops a submission that is still queued."""
         future = asyncio.get_running_loop().create_future()
         self._queued[future] = submission
-        self._pipeline.announce_work()
+        sum_bytes = sum(len(total.gradient_sum) for total in submission.sums.values())
+        self._pipeline.announce_work(max(sum_bytes, MIN_COMMIT_COST_BYTES))
         try:
             return await future
         finally:
@@ -65,13 +69,18 @@ class CommitCombiner:
     async def run(self) -> NoReturn:
         await self._pipeline.run(lambda: self._queued, self._start_commit)
 
-    def _start_commit(self) -> tuple[Awaitable[None], float]:
+    def _start_commit(self) -> tuple[Awaitable[object], float]:
         batch, self._queued = self._queued, {}
         self.commit_time = time.monotonic()
         sizes = {key: len(total.gradient_sum) for item in batch.values() for key, total in item.sums.items()}
         seconds = compute_commit_interval(self._settings, sum(sizes.values()), self._count_writers())
-        min_seconds = (self._count_aggregators() - UNPACED_AGGREGATOR_COUNT) / MAX_FLEET_COMMITS_PER_SECOND
-        return self._commit_batch(batch), max(seconds, min_seconds)
+        min_seconds = (self._count_aggregators() - 1) * WRITER_INTERVAL_SECONDS
+        # The ledger refuses a whole sum for one duplicate, so the other submissions must not share it.
+        repeated = {
+            future: batch.pop(future) for future in list(batch) if self._has_saved_update(batch[future])
+        }
+        commits = map(self._commit_batch, filter(None, (batch, repeated)))
+        return asyncio.gather(*commits), max(seconds, min_seconds)
 
     async def _commit_batch(self, batch: dict[asyncio.Future[list[Outcome | None]], Submission]) -> None:
         try:
@@ -85,5 +94,4 @@ class CommitCombiner:
         for future, outcomes in zip(batch, commit.outcomes, strict=True):
             if not future.done():
                 future.set_result(outcomes)
-        self._on_commit(commit)
         self.counters.update(group_commits_total=1, submissions_total=len(batch))

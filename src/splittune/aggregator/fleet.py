@@ -87,6 +87,7 @@ class Fleet:
         self._changed_ids = deque[str](maxlen=MAX_CHANGE_COUNT)
         """For each of the latest numbers, the shard whose lease, drain or set of runs changed."""
         self._aggregator_times: dict[AggregatorContact, float] = {}
+        self._writers: set[AggregatorContact] = set()
         self._shard_request_count = 0
         """Of those in progress. A slow store delays them, and is no silence of the shards."""
         self._shard_request_time = 0.0
@@ -194,9 +195,14 @@ class Fleet:
         for run_id, lease in member.run_leases.items():
             member.run_leases[run_id] = dataclasses.replace(lease, is_draining=True)
 
-    def renew_aggregator(self, contact: AggregatorContact, now: float) -> None:
+    def renew_aggregator(self, contact: AggregatorContact, now: float, *, is_writing: bool = False) -> None:
         self._advance_clock(now)
         self._aggregator_times[contact] = self._time
+        (self._writers.add if is_writing else self._writers.discard)(contact)
+
+    def count_writers(self) -> int:
+        """Count the followers that commit submissions."""
+        return len(self._writers)
 
     def record_shard_request(self, now: float, *, has_ended: bool) -> None:
         self._advance_clock(now)
@@ -213,6 +219,7 @@ class Fleet:
         self._aggregator_times = {
             key: time for key, time in self._aggregator_times.items() if time > min_time
         }
+        self._writers &= self._aggregator_times.keys()
         expired_ids = [key for key, member in self._members.items() if member.renewal_time <= min_time]
         for shard_id in expired_ids:
             if (member := self._members[shard_id]).lease.is_draining:

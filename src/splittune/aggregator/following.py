@@ -12,7 +12,7 @@ from splittune.errors import LedgerRollbackError, NotLeaderError, StoreUnavailab
 from splittune.futures import run_until_first_ends
 from splittune.ledger.node import LedgerNode
 from splittune.protocol import aggregation
-from splittune.protocol.aggregation import AggregatorContact
+from splittune.protocol.aggregation import AggregatorContact, AggregatorReport
 from splittune.rpc.connection import AggregatorGoneError
 from splittune.rpc.leader import PROBE_TIMEOUT_SECONDS, LeaderClient, verify_leader
 from splittune.rpc.watermark import LedgerPosition
@@ -26,14 +26,14 @@ class Following:
         self,
         leader: LeaderClient,
         random_source: random.Random,
-        list_loaded_runs: Callable[[], frozenset[bytes]],
+        build_report: Callable[[AggregatorContact], AggregatorReport],
     ) -> None:
-        self._list_loaded_runs = list_loaded_runs
+        self._build_report = build_report
         self.contact_time = -math.inf
         """When a leader last answered."""
         self.refused_probe_time = -math.inf
         """When this aggregator last told a shard that was searching for the leader that it does not lead."""
-        self.aggregator_count = 1
+        self.other_writer_count = 0
         self._leader = leader
         self._watermark = leader.transport.watermark
         self._detector = FailureDetector(random_source)
@@ -83,9 +83,9 @@ class Following:
             await verify_leader(transport, node.stores, contact)
             self.verified_contact = contact
             self._leader.adopt_leader(contact)
-        report = aggregation.AggregatorReport(own_contact, self._list_loaded_runs())
+        report = self._build_report(own_contact)
         renewal = await transport.call_method(contact, aggregation.RENEW_AGGREGATOR, report)
-        self.contact_time, self.aggregator_count = time.monotonic(), renewal.aggregator_count
+        self.contact_time, self.other_writer_count = time.monotonic(), renewal.other_writer_count
         # The reply's latency makes the estimate later, which delays a claim but cannot cause one.
         shard_contact_time = self.contact_time - renewal.shard_silence_seconds
         self._detector.record_answer(isolated_seconds=self.refused_probe_time - shard_contact_time)

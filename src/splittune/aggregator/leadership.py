@@ -6,12 +6,13 @@ import dataclasses
 import logging
 import secrets
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NoReturn
 
 import msgspec
 
 from splittune.aggregator.call_queue import CallQueue
+from splittune.aggregator.connections import RoundConnection
 from splittune.aggregator.fleet import Fleet, StoredLease
 from splittune.aggregator.run_leadership import RunLeadership
 from splittune.aggregator.served_run import ServedRun
@@ -23,7 +24,6 @@ from splittune.errors import (
 )
 from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
-from splittune.ledger.connection import NodeConnection
 from splittune.ledger.node import LedgerNode
 from splittune.ledger.operations import OPERATIONS, Operation, OperationKind, deployment, updates
 from splittune.ledger.ordering import CommandOrder, run_in_order
@@ -55,6 +55,7 @@ class Leadership:
         lease_seconds: float,
         watermark: Watermark,
         list_served_runs: Callable[[], Mapping[bytes, ServedRun]],
+        count_busy_runs: Callable[[], int],
         has_rival: bool,
     ) -> None:
         """`has_rival` is set if another aggregator has deposed this one, and may be unable to reach it."""
@@ -71,11 +72,13 @@ class Leadership:
             aggregation.RENEW_AGGREGATOR: self._renew_aggregator,
         }
         self._node = node
+        self.connection = RoundConnection(node)
         self._calls = CallQueue(node.call_batch)
         self._watermark = watermark
         node.has_served_client = lambda: watermark.is_current
         self._contact = contact
         self._list_served_runs = list_served_runs
+        self._count_busy_runs = count_busy_runs
         self._runs: dict[RunLeadership, asyncio.Task[None]] = {}
         self.max_stall_seconds = 0.0
         """Of the rounds, once `run` has ended."""
@@ -148,6 +151,17 @@ class Leadership:
         finally:
             self.fleet.record_shard_request(time.monotonic(), has_ended=True)
 
+    async def call_operation(
+        self, operation: Operation[..., Any], run_id: bytes, arguments: Sequence[Any]
+    ) -> Any:
+        if operation is updates.commit_updates:
+            for run in self._runs:
+                if run.served.run_id == run_id:
+                    asyncio.get_running_loop().call_soon(run.announce_backlog)
+        elif operation.kind is not OperationKind.PEEK:
+            return await self._calls.submit_call((operation, run_id, arguments))
+        return await self._node.call(operation, *arguments, run_id=run_id)
+
     async def answer_request(self, path: str, body: bytes) -> bytes:
         node = self._node
         if operation := OPERATIONS.get(path.removeprefix(aggregation.LEDGER_PATH)):
@@ -155,14 +169,15 @@ class Leadership:
             if operation.is_for_run and operation.kind is not OperationKind.COMMAND:
                 # An archived run's tables would stall the leader while they load, and fill its memory.
                 await self._require_live_run(run_id)
-            if operation is updates.commit_updates or operation.kind is OperationKind.PEEK:
-                result = await node.call(operation, *arguments, run_id=run_id)
-            else:
-                result = await self._calls.submit_call((operation, run_id, arguments))
-            return self._encode_result(operation, run_id, result)
+            return self._encode_result(
+                operation, run_id, await self.call_operation(operation, run_id, arguments)
+            )
         if (method := aggregation.METHODS.get(path)) is None:
             raise FrameError(f"an aggregator has no method {path}; all servers need the same release")
         request = aggregation.decode_message(body, method.request_type)
+        if method is aggregation.CACHE_SUMS:
+            self.connection.cache_sums(request)
+            return aggregation.encode_message(None)
         if method is aggregation.READ_BLOBS:
             return aggregation.encode_message(await node.read_blobs(request))
         if method is aggregation.WRITE_BLOBS:
@@ -186,7 +201,6 @@ class Leadership:
 
     async def _watch_runs(self, timeout_seconds: float) -> None:
         node = self._node
-        connection = NodeConnection(node, asyncio.get_running_loop())
         while node.is_leader:
             served_runs = dict(self._list_served_runs())
             for run in list(self._runs):
@@ -194,7 +208,7 @@ class Leadership:
                     await self._remove_run(run)
             for run_id, served in served_runs.items():
                 if state := node.state.runs.get(run_id):
-                    run = RunLeadership(state, Ledger(connection, run_id), served)
+                    run = RunLeadership(state, Ledger(self.connection, run_id), served)
                     self._runs[run] = asyncio.create_task(run.run())
             min_time = time.monotonic() - timeout_seconds
             committers = (
@@ -299,13 +313,14 @@ class Leadership:
     def _renew_aggregator(
         self, state: LedgerState, report: aggregation.AggregatorReport
     ) -> AggregatorRenewal:
-        self.fleet.renew_aggregator(report.contact, time.monotonic())
+        self.fleet.renew_aggregator(report.contact, time.monotonic(), is_writing=report.is_writing)
         # A follower that lacks another run would only hand the log back.
         served = [run.served for run in self._runs if not _has_ended(state, run.served.run_id)]
         self._has_better_follower |= report.loaded_run_ids >= {item.run_id for item in served} and any(
             item.has_failed and not item.create_committers.done() for item in served
         )
-        return AggregatorRenewal(len(self.fleet.list_aggregators()), self.fleet.get_shard_silence_seconds())
+        writer_count = self.fleet.count_writers() - report.is_writing + bool(self._count_busy_runs())
+        return AggregatorRenewal(writer_count, self.fleet.get_shard_silence_seconds())
 
     def _save_lease(self, state: LedgerState, shard_id: str) -> None:
         """Make the ledger agree with the fleet."""

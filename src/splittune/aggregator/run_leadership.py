@@ -75,6 +75,14 @@ class RunLeadership:
             await asyncio.sleep(THREAD_POLL_SECONDS)
         self.served.remove_committers()
 
+    def announce_backlog(self) -> None:
+        token_counts = {
+            key: sum(group.record.token_count for group in stream.groups.values())
+            for key, stream in self._state.run.streams.items()
+        }
+        for committer in self.served.committers:
+            committer.announce_backlog(token_counts)
+
     def record_shards(self, shards: Sequence[ShardLease], had_phones: bool) -> None:
         """`had_phones` describes the shards before the last leases expired."""
         self.shards = shards

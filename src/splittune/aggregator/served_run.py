@@ -12,11 +12,12 @@ from splittune.aggregator.version_feed import VersionFeed
 from splittune.config.store import StoreSettings
 from splittune.errors import SplittuneError
 from splittune.futures import run_until_first_ends
-from splittune.ledger.client import GroupCommit, Ledger
+from splittune.ledger.client import Ledger
 from splittune.ledger.events import RunHeader
 from splittune.ledger.operations import lifecycle
 from splittune.ledger.records import RunState, Stream
 from splittune.ledger.run_state import RunLedger
+from splittune.ledger.submissions import Submission, has_valid_fields
 from splittune.monitoring import create_counters
 from splittune.protocol import aggregation
 from splittune.protocol.aggregation import AggregatorContact
@@ -38,13 +39,15 @@ class ServedRun:
         self,
         ledger: Ledger,
         settings: StoreSettings,
+        find_state: Callable[[], RunLedger | None],
         count_writers: Callable[[], int],
         count_aggregators: Callable[[], int],
     ) -> None:
         self.run_id = ledger.run_id
+        self._find_state = find_state
         self.feeds = {stream: VersionFeed() for stream in Stream}
         self.combiner = CommitCombiner(
-            ledger, settings, self._announce_groups, count_writers, count_aggregators
+            ledger, settings, self._has_saved_update, count_writers, count_aggregators
         )
         self.create_committers: asyncio.Future[CreateCommitters] = asyncio.Future()
         self.committers: list[Aggregator] = []
@@ -80,9 +83,16 @@ class ServedRun:
             metrics.update({name: committer.collect_metrics()[name] for name in COUNTER_NAMES})
         return {**metrics, "run_failed": float(self.has_failed), **(_describe_run(state) if state else {})}
 
-    def _announce_groups(self, commit: GroupCommit) -> None:
-        for committer in self.committers:
-            committer.receive_groups(commit.groups)
+    def _has_saved_update(self, submission: Submission) -> bool:
+        """It checks only recent steps, as far as this aggregator has applied the log."""
+        if (state := self._find_state()) is None or (phones := state.loaded_phones) is None:
+            return False
+        return any(
+            history.find_attempt_id(stream, update.row.step_indices[0]) is not None
+            for stream, total in submission.sums.items()
+            for update in total.updates
+            if has_valid_fields(stream, update) and (history := phones.tails.get(update.row.phone_id))
+        )
 
     async def _load_optimizers(self, header: RunHeader | None, load_run: LoadRun) -> None:
         """A follower loads them too, so that it can take over at once."""

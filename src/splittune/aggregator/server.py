@@ -2,14 +2,15 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import random
 import time
-from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NoReturn
 
 from splittune.aggregator.api import AggregatorApi
+from splittune.aggregator.connections import CommitConnection
 from splittune.aggregator.following import Following
 from splittune.aggregator.leadership import Leadership, ResignationError
 from splittune.aggregator.resumption import Resumption
@@ -26,19 +27,18 @@ from splittune.errors import (
 )
 from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
-from splittune.ledger.connection import NodeConnection
 from splittune.ledger.deployment_state import DeploymentState
 from splittune.ledger.node import LedgerNode
 from splittune.ledger.operations import Operation, lifecycle
 from splittune.ledger.records import RunState
+from splittune.ledger.run_state import RunLedger
 from splittune.ledger.submissions import Submission, require_valid_submission
 from splittune.monitoring import add_run_label
 from splittune.objects.cache import CacheStore
 from splittune.objects.opening import find_local_address, open_cache_stores
 from splittune.protocol import aggregation
-from splittune.protocol.aggregation import AggregatorContact
+from splittune.protocol.aggregation import AggregatorContact, AggregatorReport
 from splittune.rpc.access import RunAccess
-from splittune.rpc.leader import LeaderClient
 from splittune.rpc.watermark import LedgerPosition, Watermark
 from splittune.run.reference_sweep import ReferenceSweep
 
@@ -68,20 +68,6 @@ class AggregatorAddress:
     """Where it answers phones while no shard runs, on `listen_host` or else on all addresses."""
 
 
-class _RoutedConnection(NodeConnection):
-    """Sends operations to whichever aggregator leads, and vectors to the store."""
-
-    def __init__(self, node: LedgerNode, leader: LeaderClient) -> None:
-        super().__init__(node, asyncio.get_running_loop())
-        self._leader = leader
-
-    async def call_operation(self, operation: Operation[..., Any], run_id: bytes, args: Sequence[Any]) -> Any:
-        if self.node.is_leader:
-            with contextlib.suppress(NotLeaderError):
-                return await self.node.call(operation, *args, run_id=run_id)
-        return await self._leader.call_operation(operation, run_id, *args)
-
-
 class AggregatorServer:
     """Construct it inside the event loop that runs `serve`."""
 
@@ -93,12 +79,12 @@ class AggregatorServer:
         self._load_run = load_run
         self._stores = access.open_stores()
         self._leader = access.create_leader_client(watermark, is_shard=False)
-        self._connection = _RoutedConnection(self._create_node(), self._leader)
+        self._connection = CommitConnection(self._create_node(), self._leader, lambda: self.leadership)
         self._runs: dict[bytes, ServedRun] = {}
         self._history_number = watermark.history_number
         """Of the versions in `_runs`."""
         self._run_tasks: dict[ServedRun, asyncio.Task[None]] = {}
-        self._following = Following(self._leader, random.Random(), self._list_loaded_runs)
+        self._following = Following(self._leader, random.Random(), self._build_report)
         self._retained_blobs = RetainedBlobs()
         self._resumption = Resumption(self._stores, watermark)
         self._loss: Exception | None = None
@@ -204,7 +190,9 @@ class AggregatorServer:
     async def _lead(self, contact: AggregatorContact, has_rival: bool) -> None:
         node, leader = self._node, self._node.leader
         lease_seconds = self._access.store.lease_seconds
-        leadership = Leadership(node, contact, lease_seconds, self._watermark, self._update_runs, has_rival)
+        leadership = Leadership(
+            node, contact, lease_seconds, self._watermark, self._update_runs, self._count_busy_runs, has_rival
+        )
         logger.info("the aggregator leads from entry %d", node.position.index)
         self._election_count += 1
         self.leadership = leadership
@@ -245,6 +233,7 @@ class AggregatorServer:
                 run = ServedRun(
                     Ledger(self._connection, run_id),
                     self._access.store,
+                    functools.partial(self._find_run_state, run_id),
                     self._count_writers,
                     self._count_aggregators,
                 )
@@ -255,8 +244,9 @@ class AggregatorServer:
                 self._runs[run_id], self._run_tasks[run] = run, asyncio.create_task(serving)
         return self._runs
 
-    def _list_loaded_runs(self) -> frozenset[bytes]:
-        return frozenset(run_id for run_id, run in self._runs.items() if run.create_committers.done())
+    def _build_report(self, contact: AggregatorContact) -> AggregatorReport:
+        loaded_ids = frozenset(run_id for run_id, run in self._runs.items() if run.create_committers.done())
+        return AggregatorReport(contact, loaded_ids, is_writing=bool(self._count_busy_runs()))
 
     def _drop_runs(self, run_ids: set[bytes]) -> None:
         for run_id in run_ids:
@@ -327,11 +317,17 @@ class AggregatorServer:
         access = self._access
         return LedgerNode(self._stores, access.run_id, access.manifest, (), access.store.timeout_seconds)
 
+    def _find_run_state(self, run_id: bytes) -> RunLedger | None:
+        return self._node.state.runs.get(run_id)
+
+    def _count_busy_runs(self) -> int:
+        min_time = time.monotonic() - BUSY_WRITER_SECONDS
+        return sum(run.combiner.commit_time > min_time for run in self._runs.values())
+
     def _count_aggregators(self) -> int:
+        """Count this one, and the others that commit."""
         leadership = self.leadership
-        return len(leadership.fleet.list_aggregators()) if leadership else self._following.aggregator_count
+        return 1 + (leadership.fleet.count_writers() if leadership else self._following.other_writer_count)
 
     def _count_writers(self) -> int:
-        min_time = time.monotonic() - BUSY_WRITER_SECONDS
-        busy_count = sum(run.combiner.commit_time > min_time for run in self._runs.values())
-        return self._count_aggregators() * busy_count
+        return self._count_aggregators() * self._count_busy_runs()

@@ -6,7 +6,6 @@ import math
 import random
 import threading
 import time
-from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -25,9 +24,8 @@ from splittune.errors import (
 )
 from splittune.ledger.client import Ledger
 from splittune.ledger.records import AdapterVersion, Backlog, RunState, ShardLease, Stream
-from splittune.ledger.vectors import DamagedWeightsError, decode_compact_vector
+from splittune.ledger.vectors import LARGE_STREAM_VALUE_COUNT, DamagedWeightsError
 from splittune.monitoring import create_counters
-from splittune.protocol.round_pace import RoundPace
 from splittune.training.differential_privacy import compute_noise_deviations
 from splittune.training.round_plan import (
     compute_private_idle_timeout_seconds,
@@ -38,10 +36,11 @@ from splittune.training.stream_optimizer import StreamOptimizer
 
 logger = logging.getLogger(__name__)
 
+POLL_SECONDS = 0.1
 RETRY_SECONDS = 0.25
 MAX_FETCH_BYTES = 2**25
 """Limit on the sums that are read at once. At least one is read."""
-MAX_LOCAL_SUM_COUNT = 32
+MAX_PREFETCHED_SUM_COUNT = 32
 PREFETCH_INTERVAL_SECONDS = 0.1
 LAST_UPDATE_TIMEOUT_SECONDS = 15.0
 """After the cool-down, the run drains once no update has come for this long. Some phones are offline."""
@@ -106,7 +105,6 @@ class Aggregator:
         self._publish_version = publish_version
         self._list_shards = list_shards
         self._are_phones_waiting = are_phones_waiting
-        self._local_sums: deque[tuple[bytes, bytes]] = deque(maxlen=MAX_LOCAL_SUM_COUNT)
         self._prefetched_sums: dict[bytes, np.ndarray] = {}
         self._round_executor = ThreadPoolExecutor(1, thread_name_prefix="round")
         self._has_new_groups = threading.Event()
@@ -123,7 +121,6 @@ class Aggregator:
             self.noise_deviations = {Stream.SHARD: deviations.shard, Stream.PHONE: deviations.phone}
         self._rounds: dict[Stream, OpenRound] = {}
         self._round_token_counts: dict[Stream, int] = {}
-        self._version_numbers: dict[Stream, int] = {}
         self._acknowledged_token_count = 0
         self._round_timers = {stream: ConditionTimer(clock) for stream in Stream}
         self._private_round_timer = ConditionTimer(clock)
@@ -142,21 +139,22 @@ class Aggregator:
     def collect_metrics(self) -> dict[str, float]:
         return dict(self._metrics)
 
-    def receive_groups(self, groups: Mapping[Stream, tuple[bytes, bytes]]) -> None:
-        """Poll at once, and keep the sums that this process has committed, by group ID. Thread-safe."""
-        for stream in groups.keys() & self._optimizers.keys():
-            self._local_sums.append(groups[stream])
+    def announce_backlog(self, token_counts: Mapping[Stream, int]) -> None:
+        """Poll at once if these unclaimed tokens fill a round, or if a sum is slow to add. Thread-safe."""
+        if any(
+            optimizer.value_count >= LARGE_STREAM_VALUE_COUNT
+            or token_counts[stream] >= self._round_token_counts.get(stream, 0)
+            for stream, optimizer in self._optimizers.items()
+        ):
             self._has_new_groups.set()
 
     def run(self, stop: threading.Event) -> None:
         """Commit rounds until the run is sealed or halted, or until `stop` is set."""
-        pace = RoundPace(self._clock())
         has_failed = False
         while not self._has_run_ended and not stop.is_set():
             if not has_failed or self.has_lost_object:
                 self._record_progress()
             self._has_new_groups.clear()
-            version_numbers = dict(self._version_numbers)
             try:
                 has_committed = self.poll_ledger()
             except (StoreUnavailableError, LedgerRollbackError, DamagedWeightsError) as error:
@@ -175,10 +173,8 @@ class Aggregator:
                 stop.wait(delay_seconds)
                 continue
             has_failed = self.has_lost_object = False
-            if self._version_numbers != version_numbers:
-                pace.record_round(self._clock())
             if not has_committed:
-                self._has_new_groups.wait(pace.get_poll_seconds(self._clock()))
+                self._has_new_groups.wait(POLL_SECONDS)
         self._record_progress()
         self.progress_time = math.inf
         self.state_saver.finish_writes()
@@ -221,7 +217,6 @@ class Aggregator:
                 timeout_seconds = min(timeout_seconds, LAST_ROUND_TIMEOUT_SECONDS)
             is_idle = self._private_round_timer.has_lasted(True, timeout_seconds)
         due_streams = self._find_due_streams(backlog, is_idle)
-        self._version_numbers = {stream: backlog.version_numbers[stream] for stream in self._optimizers}
         has_committed = False
         # The shard stream's latency is staleness, but its last version must name the last phone version.
         for stream in reversed(Stream) if is_draining else Stream:
@@ -306,12 +301,9 @@ class Aggregator:
         return open_round
 
     def _fetch_sums(self, group_ids: set[bytes]) -> dict[bytes, np.ndarray]:
-        sums = {
-            key: decode_compact_vector(total) for key, total in self._local_sums.copy() if key in group_ids
-        }
-        sums |= {key: total for key, total in self._prefetched_sums.items() if key in group_ids}
-        if foreign_ids := group_ids - sums.keys():
-            sums |= self._ledger.peek_gradient_sums(list(foreign_ids))
+        sums = {key: total for key, total in self._prefetched_sums.items() if key in group_ids}
+        if missing_ids := group_ids - sums.keys():
+            sums |= self._ledger.peek_gradient_sums(list(missing_ids))
         return sums
 
     def _close_round(self, open_round: OpenRound, backlog: Backlog) -> bool:
@@ -324,7 +316,7 @@ class Aggregator:
                 groups = open_round.select_groups(
                     self._ledger.peek_backlog().groups[open_round.parent.version.stream]
                 )
-                if len(groups) <= MAX_LOCAL_SUM_COUNT:
+                if len(groups) <= MAX_PREFETCHED_SUM_COUNT:
                     group_ids = list({group.group_id for group in groups} - self._prefetched_sums.keys())
                     for start in range(0, len(group_ids), fetch_count):
                         self._prefetched_sums |= self._fetch_sums(set(group_ids[start : start + fetch_count]))
@@ -350,7 +342,6 @@ class Aggregator:
         self._metrics["committed_rounds_total"] += 1
         self._rounds[stream] = OpenRound(proposal.head)
         self._round_timers[stream].reset()
-        self._version_numbers[stream] = proposal.head.version.number
         self._publish_version(proposal.head.version)
         self.state_saver.save_when_due(proposal.head)
         return True

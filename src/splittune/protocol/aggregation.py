@@ -132,10 +132,13 @@ class AggregatorReport(msgspec.Struct, frozen=True):
     contact: AggregatorContact
     loaded_run_ids: frozenset[bytes]
     """Those whose rounds it could compute."""
+    is_writing: bool = False
+    """Whether it has recently committed a submission."""
 
 
 class AggregatorRenewal(msgspec.Struct, frozen=True):
-    aggregator_count: int
+    other_writer_count: int
+    """Of the other aggregators with `is_writing`."""
     shard_silence_seconds: float
     """Since the leader's election, or since it last handled a shard's request that no follower answers."""
 
@@ -158,6 +161,8 @@ DRAIN_SHARD = Method[tuple[CommandOrder, str], bytes]("/v4/drain-shard", tuple[C
 RENEW_AGGREGATOR = Method[AggregatorReport, AggregatorRenewal](
     "/v4/renew-aggregator", AggregatorReport, AggregatorRenewal
 )
+CACHE_SUMS = Method[dict[str, bytes], None]("/v4/cache-sums", dict[str, bytes], None)
+"""Takes stored blobs by name, which the leader then need not read."""
 READ_BLOBS = Method[list[str], list[bytes]]("/v4/read-blobs", list[str], list[bytes])
 WRITE_BLOBS = Method[list[bytes], list[str]]("/v4/write-blobs", list[bytes], list[str])
 METHODS: dict[str, Method[Any, Any]] = {
@@ -168,6 +173,7 @@ METHODS: dict[str, Method[Any, Any]] = {
         RELEASE_SHARD,
         DRAIN_SHARD,
         RENEW_AGGREGATOR,
+        CACHE_SUMS,
         READ_BLOBS,
         WRITE_BLOBS,
     )

@@ -6,8 +6,11 @@ import math
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
+MAX_COMMIT_COUNT = 6
 MIN_INTERVAL_SECONDS = 0.05
-"""Faster commits never overlap. Each one costs a sum of each stream, however few updates it has."""
+"""Faster commits of large sums never overlap. Each costs a sum of each stream, however few its updates."""
+LARGE_SUM_BYTES = 2**19
+"""For smaller ones, that interval shrinks in proportion."""
 
 
 class CommitPipeline:
@@ -16,22 +19,25 @@ class CommitPipeline:
     See journal/commit-pipeline.md.
     """
 
-    def __init__(self, max_commit_count: int) -> None:
+    def __init__(self, max_commit_count: int = MAX_COMMIT_COUNT) -> None:
         self._max_commit_count = max_commit_count
         self._commit_count = 0
         self._commit_seconds = math.inf
         """The duration of the last commit."""
         self._has_changed = asyncio.Event()
+        self._sum_bytes = 0
+        """Of the largest work so far."""
 
     @property
     def commit_count(self) -> int:
         return self._commit_count
 
-    def announce_work(self) -> None:
+    def announce_work(self, sum_bytes: int = LARGE_SUM_BYTES) -> None:
+        self._sum_bytes = max(self._sum_bytes, sum_bytes)
         self._has_changed.set()
 
     async def run(
-        self, has_work: Callable[[], object], start_commit: Callable[[], tuple[Awaitable[None], float]]
+        self, has_work: Callable[[], object], start_commit: Callable[[], tuple[Awaitable[object], float]]
     ) -> NoReturn:
         """`start_commit` takes all work. It returns the commit, and the least seconds until the next one."""
         loop = asyncio.get_running_loop()
@@ -54,9 +60,10 @@ class CommitPipeline:
     def _get_wait_seconds(self, elapsed_seconds: float) -> float:
         if self._commit_count in (0, self._max_commit_count):
             return math.inf if self._commit_count else 0.0
-        return max(self._commit_seconds / self._max_commit_count, MIN_INTERVAL_SECONDS) - elapsed_seconds
+        min_seconds = MIN_INTERVAL_SECONDS * min(self._sum_bytes / LARGE_SUM_BYTES, 1.0)
+        return max(self._commit_seconds / self._max_commit_count, min_seconds) - elapsed_seconds
 
-    async def _await_commit(self, commit: Awaitable[None], start_time: float) -> None:
+    async def _await_commit(self, commit: Awaitable[object], start_time: float) -> None:
         await commit
         self._commit_count -= 1
         self._commit_seconds = asyncio.get_running_loop().time() - start_time

@@ -16,8 +16,11 @@ from splittune.rpc.transport import Transport
 
 SHARDS_PER_AGGREGATOR = 4
 """Each aggregator in use writes its own sums, so a further one is used only for each this many shards."""
+MAX_SHARDS_PER_AGGREGATOR = 32
+BYTES_PER_AGGREGATOR = 2**21
+"""With small sums, it serves as many as have this much in one sum each. Fewer ones can commit more often."""
 MIN_SPARING_AGGREGATOR_COUNT = 3
-"""With so many, and with more shards than they are meant for, shards send the leader none of this."""
+"""With so many, and with more shards than so many are meant for, shards send the leader none of this."""
 NEW_LEADER_SECONDS = 5.0
 """A new leader lists no follower at first, so a large fleet keeps the known ones for this long."""
 SILENCE_HEDGE_SECONDS = 0.5
@@ -46,6 +49,7 @@ class AggregatorClient:
         self._leader: AggregatorContact | None = None
         self._election_time = -math.inf
         self._is_large_fleet = False
+        self._max_sum_bytes = 0
         self._mean_commit_seconds = 0.0
         self._averaged_count = 0
         self._hedge_factor = 1
@@ -60,8 +64,11 @@ class AggregatorClient:
         self._is_large_fleet = used_count > MIN_SPARING_AGGREGATOR_COUNT
         if self._is_large_fleet and time.monotonic() < self._election_time + NEW_LEADER_SECONDS:
             contacts += [contact for contact in self._demotion_times if contact not in contacts]
-        if used_count > len(contacts) >= MIN_SPARING_AGGREGATOR_COUNT:
+        if self._is_large_fleet and len(contacts) >= MIN_SPARING_AGGREGATOR_COUNT:
             del contacts[0]
+        if self._max_sum_bytes:
+            shard_count = min(BYTES_PER_AGGREGATOR // self._max_sum_bytes, MAX_SHARDS_PER_AGGREGATOR)
+            used_count = math.ceil(max(len(membership.shards), 1) / max(shard_count, SHARDS_PER_AGGREGATOR))
         if len(contacts) > 1:
             used_count = min(used_count, len(contacts))
             rank, first_index = divmod(
@@ -74,6 +81,8 @@ class AggregatorClient:
     async def commit_submission(self, submission: Submission) -> list[Outcome | None]:
         """Return the first answer of any aggregator. The updates' keys make a second commit a duplicate."""
         body = aggregation.encode_message(submission)
+        for total in submission.sums.values():
+            self._max_sum_bytes = max(self._max_sum_bytes, len(total.gradient_sum))
         start_time = time.monotonic()
         hedge_seconds = max(HEDGE_LATENCY_RATIO * self._mean_commit_seconds, MIN_HEDGE_SECONDS)
         hedge_time = start_time + hedge_seconds * self._hedge_factor
