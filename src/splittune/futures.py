@@ -1,9 +1,13 @@
-"""Futures that their creator may stop awaiting, and tasks that end together."""
+"""Futures that their creator may stop awaiting, tasks that end together, and calls that may block."""
 
 import asyncio
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
+MAX_INLINE_BYTES = 2**18
+"""Hashing, encrypting or summing this much takes about as long as the handover to a thread and back."""
+
+Result = TypeVar("Result")
 AnyFuture = TypeVar("AnyFuture", bound=asyncio.Future[Any])
 
 
@@ -11,6 +15,13 @@ def suppress_exception_log(future: AnyFuture) -> AnyFuture:
     """Return `future`, whose exception asyncio will not log if nothing awaits it."""
     future.add_done_callback(lambda _: future.cancelled() or future.exception())
     return future
+
+
+async def run_by_size(byte_count: int, function: Callable[..., Result], *arguments: Any) -> Result:
+    """Call `function`, which only computes on `byte_count` bytes, in a thread if it would stall the loop."""
+    if byte_count <= MAX_INLINE_BYTES:
+        return function(*arguments)
+    return await asyncio.to_thread(function, *arguments)
 
 
 async def run_until_first_ends(*coroutines: Coroutine[Any, Any, Any]) -> None:

@@ -12,7 +12,7 @@ import pytest
 from splittune.config.store import StoreSettings
 from splittune.errors import ConfigurationError, StoreUnavailableError
 from splittune.objects import cache_directory
-from splittune.objects.cache import CACHE_PAGE_NAME_COUNT, delete_prefix
+from splittune.objects.cache import CACHE_PAGE_NAME_COUNT, CacheChanges, delete_prefix
 from splittune.objects.cache_directory import BLOCK_BYTES, MAX_RESERVE_BYTES, DirectoryCache
 from splittune.objects.opening import open_cache_stores, open_object_stores
 from tests.cluster_harness import list_files
@@ -62,6 +62,12 @@ def test_objects_are_replaced_listed_in_pages_and_deleted_by_prefix(settings):
         await store.delete_objects([names[0], "log/missing"])
         await delete_prefix(store, "log/a/")
         assert await store.list_page("log/") == ["log/b/0.ref"]
+        objects = {"log/b/0.ref": b"after its deletion", "log/c/0.ref": b"", "log/d/0.ref": b"last"}
+        changes = CacheChanges(["log/b/"], ["log/d/0.ref"], objects)
+        assert await retry_call(store.apply_changes, changes) == [True] * 3
+        assert await store.apply_changes(CacheChanges(["log/c/0"], ["log/d/0.ref"], {})) == []
+        assert await store.list_page("log/") == ["log/b/0.ref"]
+        assert await retry_call(store.get_object, "log/b/0.ref") == b"after its deletion"
 
     async def open_and_use():
         store, log_store = open_cache_stores(settings)[0], open_object_stores(settings)[0]

@@ -1,14 +1,16 @@
 """Shards' buffers on shared stores that hang, fail and refuse."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from splittune.codec.interface import Reference
 from splittune.errors import StoreUnavailableError
+from splittune.objects.cache import apply_changes_separately
 from splittune.references.chain import extend_reference
 from splittune.references.names import ReferenceOwner
-from splittune.shard import reference_buffer, reference_client
+from splittune.shard import reference_client, reference_writer
 from splittune.shard.reference_buffer import ReferenceBuffer
 
 PHONE_ID, RUN_ID, ROOT_DIGEST, KEY = bytes(16), 16 * b"r", bytes(16), bytes(32)
@@ -17,7 +19,9 @@ PHONE_ID, RUN_ID, ROOT_DIGEST, KEY = bytes(16), 16 * b"r", bytes(16), bytes(32)
 class MemoryCache:
     max_call_count = 4
 
-    def __init__(self):
+    def __init__(self, is_full=False):
+        self.is_full = is_full
+        self.batches = []
         self.objects = {}
         self.error = None
         self.read_count = 0
@@ -31,8 +35,9 @@ class MemoryCache:
 
     async def put_object(self, name, content):
         await self.wait_for_disk()
-        self.objects[name] = content
-        return True
+        if not self.is_full:
+            self.objects[name] = content
+        return not self.is_full
 
     async def get_object(self, name):
         self.read_count += 1
@@ -48,6 +53,10 @@ class MemoryCache:
         for name in names:
             self.objects.pop(name, None)
 
+    async def apply_changes(self, changes):
+        self.batches.append(changes)
+        return await apply_changes_separately(self, changes)
+
     async def close(self):
         pass
 
@@ -55,7 +64,7 @@ class MemoryCache:
 @pytest.fixture(autouse=True)
 def remove_timeouts(monkeypatch):
     monkeypatch.setattr(reference_client, "CALL_TIMEOUT_SECONDS", 600)
-    monkeypatch.setattr(reference_buffer, "RETRY_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr(reference_writer, "BATCH_INTERVAL_SECONDS", 0.01)
 
 
 def open_buffer(*stores, memory_bytes=10**8):
@@ -136,8 +145,10 @@ def test_deletion_follows_the_upload_that_a_hung_store_has_delayed(deletion):
         store = MemoryCache()
         store.is_responsive.clear()
         buffer = open_buffer(store)
-        for batch_id in (b"a", b"b"):
-            await store_version(buffer, 1, batch_id)
+        await store_version(buffer, 1, b"a")
+        while not store.batches:
+            await asyncio.sleep(0)
+        await store_version(buffer, 1, b"b")
         if deletion == "revocation":
             buffer.apply_revocations([PHONE_ID])
         elif deletion == "phone":
@@ -155,6 +166,73 @@ def test_deletion_follows_the_upload_that_a_hung_store_has_delayed(deletion):
         )
 
     asyncio.run(hang_store())
+
+
+def store_for_phones(buffer, phone_count, content=b"content"):
+    for index in range(phone_count):
+        buffer.store_content(ReferenceOwner(index.to_bytes(16), RUN_ID, b"a"), content)
+        buffer.delete_batches(index.to_bytes(16), RUN_ID, [b"b"])
+
+
+def test_changes_of_many_phones_share_a_request_and_only_a_flush_precedes_the_interval(monkeypatch):
+    monkeypatch.setattr(reference_writer, "BATCH_INTERVAL_SECONDS", 600)
+
+    async def send_changes():
+        stores = [MemoryCache() for _ in range(3)]
+        buffer = open_buffer(*stores)
+        await store_version(buffer, 1, b"first")
+        await buffer.flush_phone(PHONE_ID)
+        store_for_phones(buffer, 30)
+        for _ in range(100):
+            await asyncio.sleep(0)
+        assert [len(store.batches) for store in stores] == [1, 0, 0]
+        assert await buffer.erase_batches(PHONE_ID, RUN_ID, [b"first"])
+        assert [(len(store.batches), len(store.objects)) for store in stores] == [(2, 10), (1, 10), (1, 10)]
+
+    asyncio.run(send_changes())
+
+
+@pytest.mark.parametrize(("phone_count", "content_bytes"), [(500, 1), (20, 400), (3, 2000)])
+def test_backlog_is_sent_in_bounded_batches_without_the_interval(monkeypatch, phone_count, content_bytes):
+    monkeypatch.setattr(reference_writer, "BATCH_INTERVAL_SECONDS", 600)
+    monkeypatch.setattr(reference_writer, "MAX_BATCH_BYTES", 1000)
+
+    async def send_backlog():
+        store = MemoryCache()
+        store_for_phones(open_buffer(store), phone_count, bytes(content_bytes))
+        async with asyncio.timeout(300):
+            while len(store.objects) < phone_count:
+                await asyncio.sleep(0)
+        assert max(batch.byte_count for batch in store.batches) <= max(content_bytes, 1000)
+        assert max(len(batch.objects) for batch in store.batches) <= reference_writer.MAX_BATCH_PHONE_COUNT
+
+    asyncio.run(send_backlog())
+
+
+def test_backlog_that_may_not_be_uploaded_leaves_the_event_loop_idle(monkeypatch):
+    monkeypatch.setattr(reference_writer, "BATCH_INTERVAL_SECONDS", 600)
+    may_upload = mock.Mock(return_value=False)
+
+    async def hold_backlog():
+        store_for_phones(ReferenceBuffer([MemoryCache()], b"log", 10**8, may_upload), 200)
+        for _ in range(1000):
+            await asyncio.sleep(0)
+        assert 200 <= may_upload.call_count < 400
+
+    asyncio.run(hold_backlog())
+
+
+@pytest.mark.parametrize("has_space", [False, True])
+def test_upload_that_a_full_store_refuses_goes_to_another_or_is_discarded(has_space):
+    async def fill_store():
+        buffer = open_buffer(MemoryCache(is_full=True), MemoryCache(is_full=not has_space))
+        await store_version(buffer, 1)
+        await buffer.flush_phone(PHONE_ID)
+        metrics = buffer.collect_metrics()
+        assert metrics["reference_writes_total"] == has_space == await has_version(buffer, 1)
+        assert metrics["reference_refused_writes_total"] == (not has_space)
+
+    asyncio.run(fill_store())
 
 
 def test_hung_store_bounds_memory_and_calls_and_delays_only_one_read(monkeypatch):

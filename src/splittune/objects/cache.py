@@ -1,11 +1,32 @@
 """Stores of replaceable objects: the shards' references. Unlike the log's stores, they may lose anything."""
 
-from collections.abc import Sequence
-from typing import Protocol
+import asyncio
+import functools
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Protocol, TypeVar
+
+import msgspec
+
+from splittune.futures import suppress_exception_log
 
 CACHE_DIRECTORY_NAME = "references"
 MAX_CACHED_OBJECT_BYTES = 128 * 2**20
 CACHE_PAGE_NAME_COUNT = 1000
+
+Result = TypeVar("Result")
+
+
+class CacheChanges(msgspec.Struct, frozen=True):
+    """The deletions precede the writes."""
+
+    deleted_prefixes: list[str]
+    """As for `delete_prefix`."""
+    deleted_names: list[str]
+    objects: dict[str, bytes]
+
+    @property
+    def byte_count(self) -> int:
+        return sum(map(len, self.objects.values()))
 
 
 class CacheStore(Protocol):
@@ -28,15 +49,40 @@ class CacheStore(Protocol):
 
     async def delete_objects(self, names: Sequence[str]) -> None: ...
 
+    async def apply_changes(self, changes: CacheChanges) -> list[bool]:
+        """Return the result of `put_object` for each of `changes.objects`."""
+
     async def close(self) -> None: ...
 
 
 async def delete_prefix(store: CacheStore, prefix: str) -> None:
     """Delete the objects whose names start with `prefix`, which need not end with `/`."""
     start_after = ""
-    while names := await store.list_page(prefix[: prefix.rindex("/") + 1], start_after):
+    while names := await store.list_page(prefix[: prefix.rfind("/") + 1], start_after):
         if selected_names := [name for name in names if name.startswith(prefix)]:
             await store.delete_objects(selected_names)
         if len(names) < CACHE_PAGE_NAME_COUNT:
             return
         start_after = names[-1]
+
+
+async def apply_changes_separately(store: CacheStore, changes: CacheChanges) -> list[bool]:
+    """Implement `apply_changes` with a quarter of the calls that `store` may have in progress."""
+    free_calls = asyncio.Semaphore(store.max_call_count // 4)
+
+    async def run_call(call: Callable[[], Awaitable[Result]]) -> Result:
+        async with free_calls:
+            return await call()
+
+    async def run_calls(calls: Iterable[Callable[[], Awaitable[Result]]]) -> list[Result]:
+        tasks = [suppress_exception_log(asyncio.create_task(run_call(call))) for call in calls]
+        try:
+            return [await task for task in tasks]
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    await run_calls(functools.partial(delete_prefix, store, prefix) for prefix in changes.deleted_prefixes)
+    if changes.deleted_names:
+        await store.delete_objects(changes.deleted_names)
+    return await run_calls(functools.partial(store.put_object, *item) for item in changes.objects.items())

@@ -3,7 +3,12 @@
 from collections.abc import Sequence
 
 from splittune.objects.bucket import BucketStore
-from splittune.objects.cache import CACHE_DIRECTORY_NAME, CACHE_PAGE_NAME_COUNT
+from splittune.objects.cache import (
+    CACHE_DIRECTORY_NAME,
+    CACHE_PAGE_NAME_COUNT,
+    CacheChanges,
+    apply_changes_separately,
+)
 
 
 class BucketCache:
@@ -29,6 +34,9 @@ class BucketCache:
 
     async def delete_objects(self, names: Sequence[str]) -> None:
         await self._bucket.delete_objects(names)
+
+    async def apply_changes(self, changes: CacheChanges) -> list[bool]:
+        return await apply_changes_separately(self, changes)
 
     async def close(self) -> None:
         await self._bucket.close()

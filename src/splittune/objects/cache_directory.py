@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from splittune.errors import StoreUnavailableError
-from splittune.objects.cache import CACHE_PAGE_NAME_COUNT
+from splittune.objects.cache import CACHE_PAGE_NAME_COUNT, CacheChanges, apply_changes_separately
 from splittune.objects.files import ObjectDirectory
 
 MAX_RESERVE_BYTES = 2 * 2**30
@@ -61,6 +61,9 @@ class DirectoryCache:
 
     async def delete_objects(self, names: Sequence[str]) -> None:
         await self._run_in_thread(self._delete_files, names)
+
+    async def apply_changes(self, changes: CacheChanges) -> list[bool]:
+        return await apply_changes_separately(self, changes)
 
     async def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from splittune.objects.cache import CacheChanges
 from splittune.objects.replica_client import ReplicaClient
 
 CACHE_PATH = "cache/"
@@ -32,6 +33,11 @@ class MemberCache:
 
     async def delete_objects(self, names: Sequence[str]) -> None:
         await self._client.send_request("POST", f"{CACHE_PATH}deletions", msgspec.msgpack.encode(names))
+
+    async def apply_changes(self, changes: CacheChanges) -> list[bool]:
+        body = msgspec.msgpack.encode(changes)
+        reply = await self._client.send_request("POST", f"{CACHE_PATH}changes", body)
+        return msgspec.msgpack.decode(reply, type=list[bool])
 
     async def close(self) -> None:
         await self._client.close()

@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import msgspec
 from aiohttp import web
 
 from splittune.errors import StoreUnavailableError
-from splittune.objects.cache import CACHE_DIRECTORY_NAME, MAX_CACHED_OBJECT_BYTES
+from splittune.objects.cache import CACHE_DIRECTORY_NAME, MAX_CACHED_OBJECT_BYTES, CacheChanges
 from splittune.objects.cache_directory import DirectoryCache
 from splittune.objects.cache_member import CACHE_PATH
 from splittune.objects.limits import compute_transfer_timeout
@@ -42,6 +42,7 @@ class CacheApi:
             web.get(prefix + "objects/{name:.+}", self._get_object),
             web.get(prefix + "names", self._list_names),
             web.post(prefix + "deletions", self._delete_objects),
+            web.post(prefix + "changes", self._apply_changes),
         ]
 
     def _admit_transfer(self) -> None:
@@ -68,16 +69,36 @@ class CacheApi:
             self._request_count -= 1
             self._pending_bytes -= byte_count
 
-    async def _put_object(self, request: web.Request) -> web.Response:
-        name, byte_count = api.require_name(request.match_info["name"]), request.content_length
+    @contextlib.asynccontextmanager
+    async def _receive_body(self, request: web.Request) -> AsyncIterator[bytes]:
+        byte_count = request.content_length
         if byte_count is None or byte_count > MAX_CACHED_OBJECT_BYTES:
             text = f"Content-Length is {byte_count}; the limit is {MAX_CACHED_OBJECT_BYTES}"
             raise web.HTTPBadRequest(text=text)
-        self._admit_transfer()
         with self._admit_request(byte_count):
             async with asyncio.timeout(compute_transfer_timeout(api.BODY_TIMEOUT_SECONDS, byte_count)):
-                content = await request.content.read()
+                body = await request.content.read()
+            yield body
+
+    async def _put_object(self, request: web.Request) -> web.Response:
+        name = api.require_name(request.match_info["name"])
+        self._admit_transfer()
+        async with self._receive_body(request) as content:
             return web.Response(body=msgspec.msgpack.encode(await self.cache.put_object(name, content)))
+
+    async def _apply_changes(self, request: web.Request) -> web.Response:
+        async with self._receive_body(request) as body:
+            try:
+                changes = msgspec.msgpack.decode(body, type=CacheChanges)
+            except msgspec.DecodeError as error:
+                raise web.HTTPBadRequest(text=f"the body is no batch of changes: {error}") from None
+            # The last segment of a prefix may be empty.
+            directories = (f"{prefix}0" for prefix in changes.deleted_prefixes)
+            for name in (*directories, *changes.deleted_names, *changes.objects):
+                api.require_name(name)
+            if changes.objects:
+                self._admit_transfer()
+            return web.Response(body=msgspec.msgpack.encode(await self.cache.apply_changes(changes)))
 
     async def _get_object(self, request: web.Request) -> web.Response:
         self._admit_transfer()

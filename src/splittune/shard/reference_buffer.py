@@ -1,6 +1,7 @@
 """A shard's access to references: recent ones in memory, and all in the cache stores that shards share."""
 
 import asyncio
+import contextlib
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
@@ -8,27 +9,18 @@ from dataclasses import dataclass, field
 from typing import NoReturn
 
 from splittune.codec.interface import Reference
+from splittune.futures import run_by_size
 from splittune.monitoring import create_counters
-from splittune.objects.cache import CACHE_PAGE_NAME_COUNT, CacheStore, delete_prefix
+from splittune.objects.cache import CACHE_PAGE_NAME_COUNT, CacheStore
 from splittune.references.file_format import decrypt_reference, encrypt_reference
 from splittune.references.names import ReferenceOwner, build_phone_prefix, build_reference_name
 from splittune.shard import reference_client
 from splittune.shard.reference_client import CacheClient, order_clients
+from splittune.shard.reference_writer import ReferenceWriter, Upload
 
-RETRY_INTERVAL_SECONDS = 1.0
-MAX_UPLOAD_DELAY_SECONDS = 60.0
-"""A later upload could replace a newer version from another shard."""
 MAX_IDLE_SECONDS = 600.0
 
-COUNTER_NAMES = (
-    "reference_memory_hits_total",
-    "reference_reads_total",
-    "reference_read_bytes_total",
-    "reference_writes_total",
-    "reference_written_bytes_total",
-    "reference_refused_writes_total",
-    "reference_failed_writes_total",
-)
+COUNTER_NAMES = ("reference_memory_hits_total", "reference_reads_total", "reference_read_bytes_total")
 
 
 @dataclass
@@ -39,20 +31,8 @@ class _Entry:
     use_time: float = field(default_factory=time.monotonic)
 
 
-@dataclass
-class _Changes:
-    """Of one phone, not yet sent. No upload precedes a deletion of its name."""
-
-    deleted_prefixes: set[str] = field(default_factory=set)
-    deleted_names: set[str] = field(default_factory=set)
-    deletion_results: list[asyncio.Future[bool]] = field(default_factory=list)
-    """Each receives whether all stores have applied the deletions above."""
-    upload_deadlines: dict[str, float] = field(default_factory=dict)
-    """A deadline also identifies the content, which may be replaced during its upload."""
-
-
 class ReferenceBuffer:
-    """Call it on the event loop. One task for each phone sends its changes in order, in the background."""
+    """Call it on the event loop. Its changes reach the stores in the background."""
 
     def __init__(
         self,
@@ -61,7 +41,6 @@ class ReferenceBuffer:
         memory_bytes: int,
         may_upload: Callable[[], bool] = lambda: True,
     ) -> None:
-        self._may_upload = may_upload
         self._clients = list(map(CacheClient, stores))
         self._log_id = log_id
         self._max_memory_bytes = memory_bytes
@@ -69,13 +48,13 @@ class ReferenceBuffer:
         self._entries: OrderedDict[str, _Entry] = OrderedDict()
         """The least recently used first."""
         self._names_by_phone: dict[bytes, set[str]] = {}
-        self._changes: dict[bytes, _Changes] = {}
-        self._senders: dict[bytes, asyncio.Task[None]] = {}
+        self._writer = ReferenceWriter(self._clients, self._get_content, self._remove_entry, may_upload)
         self._counters = create_counters(COUNTER_NAMES)
 
     def collect_metrics(self) -> dict[str, float]:
         return {
             **self._counters,
+            **self._writer.counters,
             "reference_memory_bytes": self._memory_bytes,
             "reference_failing_stores": sum(client.is_failing for client in self._clients),
         }
@@ -101,14 +80,14 @@ class ReferenceBuffer:
         if entry := self._entries.get(name):
             entry.use_time = time.monotonic()
             self._entries.move_to_end(name)
-            if reference := await asyncio.to_thread(open_content, entry.content):
+            if reference := await run_by_size(len(entry.content), open_content, entry.content):
                 self._counters["reference_memory_hits_total"] += 1
                 return reference
         for client in order_clients(self._clients, owner.phone_id):
             content = await client.call_store(lambda store: store.get_object(name))
             self._counters["reference_reads_total"] += 1
             self._counters["reference_read_bytes_total"] += len(content or b"")
-            if content and (reference := await asyncio.to_thread(open_content, content)):
+            if content and (reference := await run_by_size(len(content), open_content, content)):
                 # A refused offer is repeated, and every keyframe reads the pages.
                 if self._entries.get(name) is entry:
                     self._add_entry(name, _Entry(owner.phone_id, content))
@@ -117,23 +96,24 @@ class ReferenceBuffer:
 
     async def encrypt_reference(self, owner: ReferenceOwner, reference: Reference, key: bytes) -> bytes:
         batch_id = owner.run_id + owner.batch_id
-        return await asyncio.to_thread(
-            lambda: bytes(encrypt_reference(reference, owner.phone_id, batch_id, key))
+        return await run_by_size(
+            sum(map(len, reference.links)) + len(reference.derived),
+            lambda: bytes(encrypt_reference(reference, owner.phone_id, batch_id, key)),
         )
 
     def store_content(self, owner: ReferenceOwner, content: bytes) -> None:
         """`content` is a result of `encrypt_reference`."""
         name = build_reference_name(self._log_id, owner)
-        changes = self._get_changes(owner.phone_id)
+        changes = self._writer.open_changes(owner.phone_id)
         changes.deleted_names.discard(name)
         self._add_entry(name, _Entry(owner.phone_id, content))
-        changes.upload_deadlines[name] = time.monotonic() + MAX_UPLOAD_DELAY_SECONDS
+        changes.uploads[name] = Upload()
 
     def delete_batches(self, phone_id: bytes, run_id: bytes, batch_ids: Iterable[bytes]) -> None:
         for batch_id in batch_ids:
             name = build_reference_name(self._log_id, ReferenceOwner(phone_id, run_id, batch_id))
-            changes = self._get_changes(phone_id)
-            changes.upload_deadlines.pop(name, None)
+            changes = self._writer.open_changes(phone_id)
+            changes.uploads.pop(name, None)
             changes.deleted_names.add(name)
             self._remove_entry(name)
             if len(changes.deleted_names) >= CACHE_PAGE_NAME_COUNT:
@@ -143,42 +123,50 @@ class ReferenceBuffer:
     def delete_phone(self, phone_id: bytes, run_id: bytes = b"") -> None:
         """Without `run_id`, in all runs."""
         prefix = build_phone_prefix(self._log_id, phone_id, run_id)
-        changes = self._get_changes(phone_id)
+        changes = self._writer.open_changes(phone_id)
         changes.deleted_prefixes.add(prefix)
         changes.deleted_names = {name for name in changes.deleted_names if not name.startswith(prefix)}
         for name in [name for name in self._names_by_phone.get(phone_id, ()) if name.startswith(prefix)]:
-            changes.upload_deadlines.pop(name, None)
+            changes.uploads.pop(name, None)
             self._remove_entry(name)
 
     def apply_revocations(self, phone_ids: Iterable[bytes]) -> None:
         """Undo this shard's recent uploads. The sweep deletes those of all other phones."""
         for phone_id in phone_ids:
-            if phone_id in self._names_by_phone or phone_id in self._senders:
+            if phone_id in self._names_by_phone or phone_id in self._writer.changes:
                 self.delete_phone(phone_id)
 
     def cancel_uploads(self) -> None:
         """Their phones may have deleted the batches through another shard. One may have arrived late."""
-        for changes in self._changes.values():
-            changes.deleted_names.update(changes.upload_deadlines)
-            changes.upload_deadlines.clear()
+        for changes in self._writer.changes.values():
+            changes.deleted_names.update(changes.uploads)
+            changes.uploads.clear()
+
+    def start_flush(self, phone_id: bytes) -> None:
+        """Call it when the phone moves to another shard, which needs its newest references."""
+        self._writer.start_flush(phone_id)
 
     async def flush_phone(self, phone_id: bytes) -> None:
         """Wait for the phone's changes, at most as long as for one call."""
-        if sender := self._senders.get(phone_id):
-            await asyncio.wait([sender], timeout=self._get_call_timeout())
+        if changes := self._writer.changes.get(phone_id):
+            self.start_flush(phone_id)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._get_call_timeout()):
+                    await changes.completed.wait()
 
     async def erase_batches(self, phone_id: bytes, run_id: bytes, batch_ids: Iterable[bytes]) -> bool:
         """Return whether every store has confirmed the deletion within the time of one call."""
         self.delete_batches(phone_id, run_id, batch_ids)
         result: asyncio.Future[bool] = asyncio.Future()
-        self._get_changes(phone_id).deletion_results.append(result)
+        self._writer.open_changes(phone_id).deletion_results.append(result)
+        self.start_flush(phone_id)
         await asyncio.wait([result], timeout=self._get_call_timeout())
         return result.done() and result.result()
 
     async def release_phone(self, phone_id: bytes) -> None:
         """Free the memory of a phone whose session has ended, unless uploads remain."""
         await self.flush_phone(phone_id)
-        if phone_id not in self._senders:
+        if phone_id not in self._writer.changes:
             for name in list(self._names_by_phone.get(phone_id, ())):
                 self._remove_entry(name)
 
@@ -190,10 +178,7 @@ class ReferenceBuffer:
 
     async def close(self, timeout_seconds: float) -> None:
         """Send the remaining changes for at most `timeout_seconds`."""
-        if self._senders:
-            await asyncio.wait(self._senders.values(), timeout=timeout_seconds)
-        for sender in self._senders.values():
-            sender.cancel()
+        await self._writer.close(timeout_seconds)
         for client in self._clients:
             await client.close()
 
@@ -201,6 +186,9 @@ class ReferenceBuffer:
         if any(client.is_failing for client in self._clients):
             return reference_client.FAILING_TIMEOUT_SECONDS
         return reference_client.CALL_TIMEOUT_SECONDS
+
+    def _get_content(self, name: str) -> bytes | None:
+        return entry.content if (entry := self._entries.get(name)) else None
 
     def _add_entry(self, name: str, entry: _Entry) -> None:
         self._remove_entry(name)
@@ -223,69 +211,3 @@ class ReferenceBuffer:
             if not is_idle and self._memory_bytes <= self._max_memory_bytes:
                 return
             self._remove_entry(name)
-
-    def _get_changes(self, phone_id: bytes) -> _Changes:
-        if phone_id not in self._changes:
-            self._changes[phone_id] = _Changes()
-            self._senders[phone_id] = asyncio.create_task(self._send_changes(phone_id))
-        return self._changes[phone_id]
-
-    async def _send_changes(self, phone_id: bytes) -> None:
-        changes = self._changes[phone_id]
-        try:
-            while changes != _Changes():
-                if changes.deleted_prefixes or changes.deleted_names or changes.deletion_results:
-                    await self._send_deletions(changes)
-                elif await self._upload_next_entry(phone_id, changes):
-                    await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-        finally:
-            del self._changes[phone_id], self._senders[phone_id]
-
-    async def _send_deletions(self, changes: _Changes) -> None:
-        """One attempt on every store. The sweep deletes what remains."""
-        prefixes, names = changes.deleted_prefixes, sorted(changes.deleted_names)
-        results = changes.deletion_results
-        changes.deleted_prefixes, changes.deleted_names, changes.deletion_results = set(), set(), []
-
-        async def delete_objects(store: CacheStore) -> bool:
-            for prefix in prefixes:
-                await delete_prefix(store, prefix)
-            if names:
-                await store.delete_objects(names)
-            return True
-
-        outcomes = await asyncio.gather(*(client.call_store(delete_objects) for client in self._clients))
-        for result in results:
-            result.set_result(all(outcomes))
-
-    async def _upload_next_entry(self, phone_id: bytes, changes: _Changes) -> bool:
-        """Return whether the entry awaits a retry. It may be deleted or replaced during each wait."""
-        name, deadline = next(iter(changes.upload_deadlines.items()))
-        is_refused = False
-        for client in order_clients(self._clients, phone_id):
-            async with client.free_uploads:
-                if changes.upload_deadlines.get(name) != deadline:
-                    return False
-                if name not in self._entries or time.monotonic() > deadline or not self._may_upload():
-                    break
-                is_stored = await self._upload_entry(client, name)
-            if changes.upload_deadlines.get(name) != deadline:
-                return False
-            if is_stored:
-                del changes.upload_deadlines[name]
-                return False
-            is_refused |= is_stored is False
-        self._counters[f"reference_{'refused' if is_refused else 'failed'}_writes_total"] += 1
-        if is_refused:
-            self._remove_entry(name)
-        if name in self._entries and time.monotonic() <= deadline:
-            return True
-        del changes.upload_deadlines[name]
-        return False
-
-    async def _upload_entry(self, client: CacheClient, name: str) -> bool | None:
-        content = self._entries[name].content
-        if is_stored := await client.call_store(lambda store: store.put_object(name, content), len(content)):
-            self._counters["reference_writes_total"] += 1
-            self._counters["reference_written_bytes_total"] += len(content)
-        return is_stored

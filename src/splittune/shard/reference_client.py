@@ -30,8 +30,6 @@ class CacheClient:
     def __init__(self, store: CacheStore) -> None:
         self.store = store
         self.is_failing = False
-        self.free_uploads = asyncio.Semaphore(store.max_call_count // 2)
-        """The other calls remain for reads, for which steps wait."""
         self._backoff_seconds = 0.0
         self._failure_time = self._probe_time = -math.inf
         self._calls: set[asyncio.Future[Any]] = set()

@@ -103,6 +103,8 @@ class GrantService:
                 await self._admit_offers(phone_id, request, is_connected, admitted, may_wait=may_wait)
         except (RefusalError, FrameError) as error:
             refusal = build_refusal_message(error)
+            if refusal.code in (RefusalCode.REBALANCED, RefusalCode.SHARD_DRAINING):
+                self.references.prepare_move(phone_id)
         if not admitted:
             return AdmitReply((), refusal=refusal)
         round_plan = self.gate.compute_round_plan()

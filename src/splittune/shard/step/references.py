@@ -6,6 +6,7 @@ from collections.abc import Container, Sequence
 
 from splittune.codec.interface import Dictionary, Reference
 from splittune.errors import ConfigurationError
+from splittune.futures import run_by_size
 from splittune.ledger.client import Ledger
 from splittune.monitoring import create_counters
 from splittune.protocol.manifest import PhoneBundle
@@ -105,9 +106,8 @@ class StepReferences:
         offered = attempt.offer.dictionary
         assert offered is not None
         page_id = build_page_id(self._run_id, offered.slot)
-        page = await asyncio.to_thread(
-            create_page, self._compute_root_digest(attempt.phone_id, page_id), parts
-        )
+        root_digest = self._compute_root_digest(attempt.phone_id, page_id)
+        page = await run_by_size(sum(map(len, parts)), create_page, root_digest, parts)
         await self._store_reference(attempt.phone_id, page_id, page, offered.key)
 
     async def append_link(self, attempt: Attempt, link: tuple[bytes, bytes]) -> None:
@@ -132,6 +132,9 @@ class StepReferences:
             # A ledger that was recovered from a backup may lack the phone.
             with contextlib.suppress(ConfigurationError):
                 await self._store.call_ledger(Ledger.delete_phone_references, phone_id)
+
+    def prepare_move(self, phone_id: bytes) -> None:
+        self._buffer.start_flush(phone_id)
 
     async def end_session(self, phone_id: bytes, *, is_finished: bool) -> None:
         if is_finished:
