@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
+from concurrent.futures import Executor
 from typing import Any, TypeVar
 
 MAX_INLINE_BYTES = 2**18
@@ -17,11 +18,13 @@ def suppress_exception_log(future: AnyFuture) -> AnyFuture:
     return future
 
 
-async def run_by_size(byte_count: int, function: Callable[..., Result], *arguments: Any) -> Result:
+async def run_by_size(
+    byte_count: int, function: Callable[..., Result], *arguments: Any, executor: Executor | None = None
+) -> Result:
     """Call `function`, which only computes on `byte_count` bytes, in a thread if it would stall the loop."""
     if byte_count <= MAX_INLINE_BYTES:
         return function(*arguments)
-    return await asyncio.to_thread(function, *arguments)
+    return await asyncio.get_running_loop().run_in_executor(executor, function, *arguments)
 
 
 async def run_until_first_ends(*coroutines: Coroutine[Any, Any, Any]) -> None:

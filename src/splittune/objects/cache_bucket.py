@@ -15,6 +15,7 @@ class BucketCache:
     """A `CacheStore` without a budget, beside the log of the bucket at `url`, if that has one."""
 
     max_call_count = 32
+    is_billed = True
 
     def __init__(self, url: str, timeout_seconds: float) -> None:
         location, separator, query = url.partition("?")

@@ -1,5 +1,6 @@
 """A cache of files with a byte budget. Any number of processes may share it, and none takes a lock."""
 
+# ruff: noqa: PTH102, PTH105, PTH106, PTH108, PTH116, PTH123
 import asyncio
 import contextlib
 import errno
@@ -16,7 +17,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from splittune.errors import StoreUnavailableError
-from splittune.objects.cache import CACHE_PAGE_NAME_COUNT, CacheChanges, apply_changes_separately
+from splittune.objects.cache import CACHE_PAGE_NAME_COUNT, CacheChanges
 from splittune.objects.files import ObjectDirectory
 
 MAX_RESERVE_BYTES = 2 * 2**30
@@ -63,7 +64,7 @@ class DirectoryCache:
         await self._run_in_thread(self._delete_files, names)
 
     async def apply_changes(self, changes: CacheChanges) -> list[bool]:
-        return await apply_changes_separately(self, changes)
+        return await self._run_in_thread(self._apply_changes, changes)
 
     async def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
@@ -74,39 +75,34 @@ class DirectoryCache:
         except OSError as error:
             raise StoreUnavailableError(f"cannot use the directory {self.path}: {error.strerror}") from None
 
+    def _apply_changes(self, changes: CacheChanges) -> list[bool]:
+        for prefix in changes.deleted_prefixes:
+            names = self._objects.iterate_names(prefix[: prefix.rfind("/") + 1], "")
+            self._delete_files([name for name in names if name.startswith(prefix)])
+        self._delete_files(changes.deleted_names)
+        return list(itertools.starmap(self._write_file, changes.objects.items()))
+
     def _write_file(self, name: str, content: bytes) -> bool:
-        path = self._objects.get_path(name)
-        self.path.mkdir(mode=0o700, exist_ok=True)
+        path = str(self._objects.get_path(name))
+        directories = _list_directories(path, name)
+        missing_directories = list(
+            itertools.takewhile(lambda item: not os.access(item, os.F_OK), directories)
+        )
+        if missing_directories == directories:
+            self.path.mkdir(mode=0o700, exist_ok=True)
         # The previous content is obsolete, so its space counts as free.
         growth_bytes = _round_to_blocks(len(content)) - _measure_file(path)
-        growth_bytes += BLOCK_BYTES * sum(not parent.exists() for parent in path.parents[: name.count("/")])
+        growth_bytes += BLOCK_BYTES * len(missing_directories)
         with self._track_change(abs(growth_bytes) + _round_to_blocks(len(content))):
             if self._reserve_space(growth_bytes):
                 try:
-                    self._replace_file(name, content)
+                    _replace_file(path, content, directories)
                 except OSError:
                     self._add_used_bytes(-growth_bytes)
                     raise
                 return True
         self._delete_files([name])
         return False
-
-    def _replace_file(self, name: str, content: bytes) -> None:
-        path = self._objects.get_path(name)
-        # It is beside its target, so that the deletion of a prefix includes the file of a killed writer.
-        partial_path = path.with_name(f"{path.name}.{secrets.token_hex(4)}.partial")
-        for attempt_count in itertools.count(1):
-            try:
-                for directory in reversed(path.parents[: name.count("/")]):
-                    directory.mkdir(mode=0o700, exist_ok=True)
-                partial_path.write_bytes(content)
-                partial_path.replace(path)
-                return
-            except OSError as error:
-                partial_path.unlink(missing_ok=True)
-                # A concurrent deletion removes the empty directories.
-                if error.errno != errno.ENOENT or attempt_count == _MAX_WRITE_ATTEMPT_COUNT:
-                    raise
 
     @contextlib.contextmanager
     def _track_change(self, byte_count: int) -> Iterator[None]:
@@ -127,9 +123,14 @@ class DirectoryCache:
             self.used_bytes += is_accepted * growth_bytes
             self._is_full |= not is_accepted
             self._unscanned_bytes += max(growth_bytes, BLOCK_BYTES)
-            if not self._is_scanning and (
-                SCANS_PER_BUDGET * self._unscanned_bytes
-                > min(self._budget_bytes, self.used_bytes + free_bytes)
+            needs_scan = self._is_full or self._budget_bytes < math.inf
+            if (
+                needs_scan
+                and not self._is_scanning
+                and (
+                    SCANS_PER_BUDGET * self._unscanned_bytes
+                    > min(self._budget_bytes, self.used_bytes + free_bytes)
+                )
             ):
                 self._is_scanning, self._unscanned_bytes = True, 0
                 threading.Thread(target=self._scan_files, name="cache-scan", daemon=True).start()
@@ -169,13 +170,13 @@ class DirectoryCache:
 
     def _delete_files(self, names: Sequence[str]) -> None:
         for name in names:
-            path = self._objects.get_path(name)
+            path = str(self._objects.get_path(name))
             freed_bytes = _measure_file(path)
             with contextlib.suppress(FileNotFoundError), self._track_change(freed_bytes):
-                path.unlink()
+                os.unlink(path)
                 with contextlib.suppress(OSError):
-                    for directory in path.parents[: name.count("/")]:
-                        directory.rmdir()
+                    for directory in _list_directories(path, name):
+                        os.rmdir(directory)
                         freed_bytes += BLOCK_BYTES
                 self._add_used_bytes(-freed_bytes)
 
@@ -189,12 +190,37 @@ class DirectoryCache:
         return usage.free, min(usage.total // 4, MAX_RESERVE_BYTES)
 
 
+def _list_directories(path: str, name: str) -> list[str]:
+    """Return those in `name`, the innermost first. They are strings, since `pathlib` is slow."""
+    return [path.rsplit("/", count + 1)[0] for count in range(name.count("/"))]
+
+
+def _replace_file(path: str, content: bytes, directories: Sequence[str]) -> None:
+    # It is beside its target, so that the deletion of a prefix includes the file of a killed writer.
+    partial_path = f"{path}.{secrets.token_hex(4)}.partial"
+    for attempt_index in itertools.count():
+        try:
+            for directory in reversed(directories if attempt_index else ()):
+                with contextlib.suppress(FileExistsError):
+                    os.mkdir(directory, 0o700)
+            with open(partial_path, "wb") as file:
+                file.write(content)
+            os.replace(partial_path, path)
+            return
+        except OSError as error:
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(partial_path)
+            # A concurrent deletion removes the empty directories.
+            if error.errno != errno.ENOENT or attempt_index == _MAX_WRITE_ATTEMPT_COUNT:
+                raise
+
+
 def _round_to_blocks(byte_count: int) -> int:
     return -(-byte_count // BLOCK_BYTES) * BLOCK_BYTES
 
 
-def _measure_file(path: Path) -> int:
+def _measure_file(path: str) -> int:
     try:
-        return _round_to_blocks(path.stat().st_size)
+        return _round_to_blocks(os.stat(path).st_size)
     except FileNotFoundError:
         return 0

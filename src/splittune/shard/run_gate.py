@@ -45,6 +45,9 @@ class RunGate:
         self._timeouts: dict[asyncio.Timeout, float] = {}
         """With the time from which each may expire, or 0 if it has no minimum."""
         self._is_excluded = False
+        self._round_plan = plan_rounds(settings, RunProgress())
+        self._plan_inputs: tuple[object, object] = (None, None)
+        """The view and the shards of `_round_plan`. Both are immutable, and each renewal replaces them."""
         self.outage = OutageTimer(self._find_outage)
 
     @property
@@ -61,16 +64,18 @@ class RunGate:
 
     def compute_round_plan(self) -> RoundPlan:
         if not self.tracker.has_view:
-            progress = RunProgress(reported_token_count=0, acknowledged_token_count=0, phone_count=0)
-            return plan_rounds(self._settings, progress, 0, 0)
-        view = self.tracker.view
-        return plan_rounds(
-            self._settings,
-            view.progress,
-            sum(lease.computing_token_count for lease in self.tracker.shards),
-            sum(lease.admitted_token_count for lease in self.tracker.shards),
-            phone_step_fraction=self.plan_traffic(view.progress).phone_step_fraction,
-        )
+            return self._round_plan
+        view, shards = self.tracker.view, self.tracker.shards
+        if view is not self._plan_inputs[0] or shards is not self._plan_inputs[1]:
+            self._plan_inputs = (view, shards)
+            self._round_plan = plan_rounds(
+                self._settings,
+                view.progress,
+                sum(lease.computing_token_count for lease in shards),
+                sum(lease.admitted_token_count for lease in shards),
+                phone_step_fraction=self.plan_traffic(view.progress).phone_step_fraction,
+            )
+        return self._round_plan
 
     def require_open_run(self) -> None:
         """Refuse unless a step may start."""

@@ -39,6 +39,11 @@ class ShardCoder:
         """Also return whether the attempt exchanges the head tensors."""
         return self._coder.decode(TensorKind.CUT_ACTIVATION, frame), self._coder.exchanges_head_tensors
 
+    def decode_forward_request(self, frame: bytes) -> tuple[np.ndarray, DecodedInputs | None]:
+        """Return the activation, and the result of `decode_inputs` unless that needs the head tensors."""
+        activation, exchanges_head_tensors = self.decode_activation(frame)
+        return activation, None if exchanges_head_tensors else self.decode_inputs(None, None)
+
     def encode_hidden(self, final_hidden: np.ndarray) -> bytes:
         return self._coder.encode(TensorKind.FINAL_HIDDEN, final_hidden)
 

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Generator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from splittune.errors import RefusalCode, RefusalError, StoreUnavailableError
+from splittune.futures import run_by_size
 from splittune.ledger.records import AnyUpdate, Outcome, PhoneUpdate, SavedPhoneUpdate, SavedStep, ShardUpdate
 from splittune.ledger.submissions import RunConstants, Submission, plan_submissions
 from splittune.protocol.commit_pipeline import CommitPipeline
@@ -123,7 +124,8 @@ class GroupCommitter:
 
     async def _commit_group(self, updates: list[AnyUpdate]) -> list[Outcome]:
         plan = plan_submissions(self._get_run(), self._shard_id, updates)
-        step = await asyncio.wrap_future(self._executor.submit(_advance_plan, plan, None))
+        byte_count = sum(update.gradient.nbytes for update in updates)
+        step = await run_by_size(byte_count, _advance_plan, plan, None, executor=self._executor)
         while isinstance(step, Submission):
             try:
                 replies = await self._submit(step)
@@ -131,7 +133,7 @@ class GroupCommitter:
                 self._record_failure(error)
                 return [RefusalCode.STORE_UNAVAILABLE] * len(updates)
             if None in replies:
-                step = await asyncio.wrap_future(self._executor.submit(_advance_plan, plan, replies))
+                step = await run_by_size(byte_count, _advance_plan, plan, replies, executor=self._executor)
             else:
                 step = _advance_plan(plan, replies)
         self._is_store_available = True

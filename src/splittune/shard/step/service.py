@@ -16,6 +16,7 @@ from splittune.codec.error_bound import require_finite
 from splittune.codec.frames import read_frame_header
 from splittune.codec.interface import TensorKind
 from splittune.errors import ReferenceMismatchError, RefusalCode, RefusalError
+from splittune.futures import run_by_size
 from splittune.monitoring import DurationHistogram, create_counters
 from splittune.protocol.messages import StepReply, StepRequest, StepStage
 from splittune.shard.admission.queue import Outcome
@@ -65,7 +66,8 @@ class StepService:
         audit_sample_index = self.auditor.choose_sample(layout)
         with contextlib.ExitStack() as stack:
             call_coder = stack.enter_context(self.coders.open_coder(self.codec_source, context))
-            activation, needs_head_gradient = await call_coder(ShardCoder.decode_activation, activation_frame)
+            activation, inputs = await call_coder(ShardCoder.decode_forward_request, activation_frame)
+            needs_head_gradient = inputs is None
 
             hidden_frame = b""
             preparation = None
@@ -89,7 +91,8 @@ class StepService:
             expected_rows = None
             if preparation is not None and (expected_rows := await preparation) is None:
                 expected_rows = await self._evaluate_phone_head(attempt, call_coder)
-            inputs = await call_coder(ShardCoder.decode_inputs, head_gradient_frame, expected_rows)
+            if inputs is None or head_gradient_frame is not None:
+                inputs = await call_coder(ShardCoder.decode_inputs, head_gradient_frame, expected_rows)
             cut_gradient, is_plausible, result = await self._run_gradient_pass(attempt, activation, inputs)
             encoding = asyncio.create_task(call_coder(ShardCoder.encode_reply, cut_gradient, is_plausible))
             stack.callback(encoding.cancel)
@@ -175,7 +178,7 @@ class StepService:
         output, version = await self.workers.run_pass(attempt, PassKind.GRADIENT, step)
         if needs_cut_gradient:
             # A step whose reply cannot be encoded must fail before its commit.
-            await asyncio.to_thread(require_finite, output.rows, TensorKind.CUT_GRADIENT.name)
+            await run_by_size(output.rows.nbytes, require_finite, output.rows, TensorKind.CUT_GRADIENT.name)
         is_plausible = inputs.is_plausible and output.is_plausible
         self._counters["implausible_steps_total"] += not is_plausible
         weighted_token_count = count_weighted_tokens(layout, output.loss_sum, self.vocabulary_size)

@@ -11,6 +11,7 @@ import numpy as np
 from splittune.codec.interface import AdapterCodec
 from splittune.config.training import ClipNorms
 from splittune.errors import FrameError, RefusalCode, RefusalError
+from splittune.futures import run_by_size
 from splittune.ledger.records import AdapterVersion, PhoneUpdate, ShardUpdate, StoredReceipt, Stream
 from splittune.monitoring import DurationHistogram, create_counters
 from splittune.protocol.messages import Receipt, StepStage, UpdateReply, UpdateRequest, VersionStamp
@@ -141,6 +142,8 @@ class UpdateService:
     async def _weigh_update(
         self, gradient: np.ndarray, token_count: int, weighted_token_count: int, clip_norm: float
     ) -> WeightedUpdate:
-        update = await asyncio.to_thread(weigh_update, gradient, token_count, weighted_token_count, clip_norm)
+        update = await run_by_size(
+            gradient.nbytes, weigh_update, gradient, token_count, weighted_token_count, clip_norm
+        )
         self._counters["clipped_updates_total"] += update.is_clipped
         return update
