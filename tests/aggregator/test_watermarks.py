@@ -9,7 +9,7 @@ import pytest
 from splittune.commitlog.restart import fill_gap
 from splittune.commitlog.scrubber import Scrubber
 from splittune.config.store_url import get_store_directory
-from splittune.errors import ObjectLostError, RefusalError, StoreUnavailableError
+from splittune.errors import RefusalError, StoreUnavailableError
 from splittune.ledger.client import Ledger
 from splittune.ledger.opening import open_ledger
 from splittune.ledger.records import RunState, Stream
@@ -294,19 +294,7 @@ def test_round_directly_before_the_loss_survives_a_restore_under_the_leader(acce
     assert run_with_servers(access, scenario, optimizers={}).lost_object_count == 0
 
 
-@pytest.mark.parametrize(
-    "repairer",
-    [
-        "former leader",
-        "scrubber",
-        pytest.param(
-            None,
-            marks=pytest.mark.xfail(
-                strict=True, raises=ObjectLostError, reason="a claimant checks only the tail's parent"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("repairer", ["former leader", "scrubber", None])
 def test_update_survives_a_gap_across_which_a_follower_has_claimed(access, tmp_path, monkeypatch, repairer):
     """Without a `repairer`, both aggregators stop before the new leader's scrubber begins."""
     is_scrubbing = pause_scrubbers(monkeypatch)

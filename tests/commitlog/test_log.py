@@ -543,3 +543,47 @@ async def test_failed_snapshot_is_deleted_and_not_repeated_at_once():
     assert network.list_names("snapshots/") and not leader.is_snapshot_due
     await asyncio.sleep(11)
     assert not network.list_names("snapshots/") and leader.is_snapshot_due
+
+
+@on_virtual_clock
+async def test_follower_applies_only_those_entries_of_a_leader_that_extend_its_chain():
+    network, state, followed = Network(3), RecordList(), RecordList()
+    leader = await start_leader(network)
+    follower = LogFollower(network.connect(), followed)
+    await follower.catch_up()
+    start_index = follower.chain.next_index
+    await commit_records(leader, 4, state)
+    leader.submit(b"uncommitted")
+    contents = leader.list_recent_entries(start_index, 2**20)
+    assert leader.list_recent_entries(start_index, sum(map(len, contents)) - 1) == contents[:3]
+    await leader.close()
+    await asyncio.sleep(1)
+    request_count = count_requests(follower.stores, "get_object")
+    for part in (contents[1:], contents[:2], contents):
+        follower.apply_committed_entries(part)
+        assert follower.tip.index == follower.position.index
+    assert (followed.records, follower.position) == (state.records, leader.position)
+    assert count_requests(follower.stores, "get_object") == request_count
+
+    successor = await claim_log(network.connect(), address="https://successor")
+    follower.apply_committed_entries(successor.list_recent_entries(follower.chain.next_index, 2**20))
+    assert follower.position == leader.position
+    await follower.catch_up()
+    assert (follower.position, follower.tip.address) == (successor.position, "https://successor")
+
+
+@on_virtual_clock
+async def test_confirmed_time_precedes_the_last_check_and_covers_every_record():
+    network = Network(1)
+    leader, get_time = await start_leader(network), asyncio.get_running_loop().time
+    await leader.commit()
+    leader.submit(b"x")
+    start_time = get_time()
+    assert leader.confirmed_time is None
+    await asyncio.sleep(network.round_trip_seconds)
+    assert leader.confirmed_time is None
+    await leader.commit(is_deferred=True)
+    assert start_time <= leader.confirmed_time < get_time()
+    await LogFollower(network.connect()).claim()
+    await asyncio.sleep(2)
+    assert leader.confirmed_time is None

@@ -276,3 +276,20 @@ async def test_damaged_pack_that_a_recovery_has_given_up_does_not_hide_its_repla
     await commit_records(leader, 25, state)
     await asyncio.sleep(30)
     assert await read_records(network.connect()) == state.records
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@on_virtual_clock
+async def test_claimant_fills_a_gap_before_the_parent_of_the_tail(replica_count):
+    network, state = Network(replica_count), RecordList()
+    leader = await start_leader(network)
+    follower = LogFollower(network.connect())
+    await commit_records(leader, 5, state)
+    await leader.close()
+    await follower.catch_up()
+    gap_names = [PREFIX + leader.chain.get_entry_name(leader.position.index - count) for count in (2, 3)]
+    for replica in network.replicas:
+        replica.disk.delete_objects([*gap_names, *network.list_names("packs/")])
+        replica.restart()
+    await (await follower.claim(collection_interval_seconds=None)).close()
+    assert await read_records(network.connect()) == state.records

@@ -2,16 +2,16 @@
 
 import asyncio
 
-from splittune.commitlog import LogFollower, write_blob
-from tests.commitlog.network import PREFIX, Network, get_links, on_virtual_clock
+from splittune.commitlog import LogFollower, StoreSet, write_blob
+from tests.commitlog.network import PREFIX, Link, Network, get_links, on_virtual_clock
 from tests.commitlog.test_log import commit_records, start_leader
 
 
 async def start_bucket_leader(network):
     await (await start_leader(network)).close()
-    stores = network.connect()
-    get_links(stores)[0].is_billed = True
-    return await LogFollower(stores).claim()
+    link = Link(network.replicas[0])
+    link.is_billed = True
+    return await LogFollower(StoreSet([link], PREFIX)).claim()
 
 
 async def measure_request_rate(leader, seconds):
@@ -53,6 +53,24 @@ async def test_idle_leader_reads_a_whole_bucket_back_eventually():
     network.replicas[0].damage_object(PREFIX + names[0])
     await asyncio.sleep(500)
     assert leader.lost_names == {names[0]}
+
+
+@on_virtual_clock
+async def test_idle_leader_lists_many_live_objects_seldom_and_still_deletes_garbage():
+    network = Network(1)
+    leader = await start_bucket_leader(network)
+    writes = (write_blob(leader.stores, b"v", leader.position.index) for _ in range(6001))
+    names = await asyncio.gather(*writes)
+    leader.submit(b"blobs", names)
+    leader.submit(b"removal", removed_blobs=names[:1])
+    await leader.commit()
+    await asyncio.sleep(35)
+    assert PREFIX + names[0] not in network.list_names()
+    await asyncio.sleep(35)
+    [link] = get_links(leader.stores)
+    link.listed_name_count = 0
+    await asyncio.sleep(200)
+    assert link.listed_name_count / 200 < 200
 
 
 @on_virtual_clock

@@ -24,6 +24,7 @@ from splittune.commitlog.format import (
     ENTRY_SUFFIX,
     Claim,
     EncodedEntry,
+    Entry,
     LogPosition,
     decode_object,
     format_claim_name,
@@ -116,6 +117,20 @@ class LogFollower(ChainReader):
             raise StoreUnavailableError("the entry that completes the log's creation has not committed yet")
         return self.chain.next_index > tail_index
 
+    def apply_committed_entries(self, contents: Iterable[bytes]) -> None:
+        """Apply those of a leader's `list_recent_entries` that extend the chain, without any request.
+
+        The entries of an epoch above that of `tip` are left to `catch_up`, which also reads its claim.
+        """
+        assert self._has_loaded and not self._has_claimed
+        for content in contents:
+            encoded = EncodedEntry(decode_object("from the leader", content, Entry), content)
+            entry, tip = encoded.entry, self.tip
+            if entry.parent == self.chain.position and entry.epoch <= tip.epoch:
+                self._apply_entry(encoded)
+                has_entry = tip.has_entry or entry.epoch == tip.epoch
+                self.tip = LogTip(tip.epoch, tip.address, max(tip.index, entry.index), has_entry)
+
     async def is_behind_snapshot(self) -> bool:
         """Return whether a new follower would skip entries that this one has yet to read."""
         name = await snapshots.find_newest_manifest(self.stores)
@@ -137,6 +152,8 @@ class LogFollower(ChainReader):
         With `failed_epoch`, it raises `NotLeaderError` instead of fencing a later claim that it sees.
         With `is_rolled_back`, it looks for lost entries and blobs even if the tail's parent is stored.
         """
+        # A first load proves that the store has no gap.
+        may_hide_gap = self._has_loaded
         await self._load_log()
         if failed_epoch is not None and self.tip.epoch > failed_epoch:
             raise NotLeaderError(f"the epoch {self.tip.epoch} has already replaced {failed_epoch}")
@@ -154,7 +171,7 @@ class LogFollower(ChainReader):
             asyncio.create_task(
                 check_unapplied_entries(self.stores, self.chain, tail, epoch_starts)
                 if recovery_floor
-                else check_after_rollback(self.stores, self.chain, tail, epoch, is_rolled_back)
+                else check_after_rollback(self.stores, self.chain, tail, epoch, is_rolled_back, may_hide_gap)
             )
         )
         try:

@@ -41,6 +41,9 @@ MIN_MINORITY_WAIT_SECONDS = 0.5
 """A periodic pass waits for the last stores as long as for the majority, or at least this long."""
 WARNING_INTERVAL_SECONDS = 600.0
 MAX_FAILED_SNAPSHOT_COUNT = 64
+GARBAGE_PASS_COUNT = 3
+"""So many passes without a new entry leave no garbage."""
+IDLE_NAMES_PER_INTERVAL = 2000
 
 logger = logging.getLogger(__name__)
 
@@ -77,9 +80,14 @@ class GarbageCollector:
                     self._leader.submit_changes(blob_changes={name: True}, packed_count=packed_count)
 
     async def collect_periodically(self, interval_seconds: float) -> None:
+        """An idle bucket's rate of listed pages does not grow with its live objects."""
+        index = idle_count = 0
         while True:
             await asyncio.sleep(interval_seconds)
-            await self.collect_garbage(immediately=False)
+            index, idle_count = self._chain.next_index, (idle_count + 1) * (index == self._chain.next_index)
+            period = 1 + len(self._chain.live_blobs) // IDLE_NAMES_PER_INTERVAL
+            if not self._stores.is_billed or idle_count < GARBAGE_PASS_COUNT or not idle_count % period:
+                await self.collect_garbage(immediately=False)
 
     async def collect_garbage(self, *, immediately: bool) -> bool:
         is_complete = not self._leader.is_collection_restricted and await self._collect_blobs(immediately)

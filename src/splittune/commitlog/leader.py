@@ -1,9 +1,11 @@
 """The log's only writer: group commit, confirmation of restarted replicas, and snapshots."""
 
 import asyncio
+import bisect
 import collections
 import contextlib
 import dataclasses
+import itertools
 import logging
 from collections.abc import AsyncIterable, Coroutine, Iterable
 from typing import Any
@@ -65,6 +67,10 @@ class _Batch:
     snapshot_chain: Chain | None = None
     snapshot_replay_size_bytes: int = 0
 
+    @property
+    def has_changes(self) -> bool:
+        return bool(self.records or self.header_changes or self.blob_changes or self.loss_changes)
+
 
 class LogLeader(ChainReader):
     """Created by `LogFollower.claim` and `create_log`. The caller applies its own records."""
@@ -79,6 +85,7 @@ class LogLeader(ChainReader):
         self._batches = collections.deque([_Batch()])
         """Those whose commit has not begun. The last one takes new records."""
         self._running_batch = _Batch()
+        self._confirmed_time: float | None = None
         self._has_work = asyncio.Event()
         self._submitted_live_blobs = set(chain.live_blobs)
         self._submitted_blob_floor_index = head.entry.blob_floor_index
@@ -113,6 +120,13 @@ class LogLeader(ChainReader):
         return parse_position(self.chain.get_entry_name(self._head.entry.get_acknowledged_index()))
 
     @property
+    def confirmed_time(self) -> float | None:
+        """The loop's time before which no other leader existed, or None while a change is uncommitted."""
+        batches = (self._running_batch, *self._batches)
+        has_changes = any(batch.has_changes and not batch.is_committed for batch in batches)
+        return None if has_changes or self._task.done() else self._confirmed_time
+
+    @property
     def previous_name(self) -> str:
         """The epoch's object before the last entry. Unlike that entry, it reaches no replaced store."""
         return _format_previous_name(self._head.entry.parent, self.position.epoch)
@@ -122,6 +136,12 @@ class LogLeader(ChainReader):
         size_bytes = self.snapshot_size_bytes
         short_bytes = min(size_bytes // 2, SHORT_REPLAY_BYTES)
         return max(MIN_SNAPSHOT_INTERVAL_BYTES, short_bytes, size_bytes // SNAPSHOT_TO_REPLAY_RATIO)
+
+    def list_recent_entries(self, start_index: int, max_bytes: int) -> list[bytes]:
+        """Return the first committed entries from `start_index` on, or none if that one is packed."""
+        offset = start_index - self.chain.packed_count
+        contents = self.chain.unpacked_entries[offset:] if offset >= 0 else []
+        return contents[: bisect.bisect(list(itertools.accumulate(map(len, contents))), max_bytes)]
 
     def request_snapshot(self) -> None:
         """Make a snapshot due. The new entry lets successors know, and its name sort after all others."""
@@ -276,14 +296,16 @@ class LogLeader(ChainReader):
             if not self._batches:
                 self._has_work.clear()
                 self._batches.append(_Batch())
+            start_time = asyncio.get_running_loop().time()
             await self._commit_batch(batch)
+            self._confirmed_time = start_time
             batch.is_committed = True
             batch.has_ended.set()
 
     async def _commit_batch(self, batch: _Batch) -> None:
         if batch.is_publication and self._head.entry.publication_index is None:
             batch.header_changes["publication_index"] = self.chain.next_index
-        if batch.records or batch.header_changes or batch.blob_changes or batch.loss_changes:
+        if batch.has_changes:
             sizes = {
                 "replay_size_bytes": self._replay_size_bytes,
                 "snapshot_size_bytes": self.snapshot_size_bytes,

@@ -17,6 +17,7 @@ from splittune.commitlog.chain import Chain, EpochStarts, map_concurrently, read
 from splittune.commitlog.foreign_epochs import require_own_epoch
 from splittune.commitlog.format import (
     BLOB_PREFIX,
+    LOG_PREFIX,
     PACK_PREFIX,
     EncodedEntry,
     decode_object,
@@ -26,7 +27,6 @@ from splittune.commitlog.format import (
 from splittune.commitlog.store_set import StoreSet
 from splittune.errors import ObjectLostError, StoreUnavailableError
 from splittune.futures import run_until_first_ends
-from splittune.objects.interface import bills_requests
 
 if TYPE_CHECKING:
     from splittune.commitlog.leader import LogLeader
@@ -37,6 +37,8 @@ READ_BYTES_PER_SECOND = 2 * 2**20
 SUSPECT_PASSES_PER_INTERVAL = 10
 PARTIAL_PACK_BYTES_PER_SECOND = 2**20
 CONCURRENT_READ_COUNT = 32
+MAX_LISTED_ENTRY_COUNT = 4096
+"""By a claimant. Only a log that precedes packs has more unpacked ones."""
 IDLE_PAUSE_INTERVAL_COUNT = 2
 """Between two reads of one loop from an idle bucket. The collector's listings still find missing objects."""
 
@@ -51,7 +53,6 @@ class Scrubber:
         self._interval_seconds = interval_seconds
         self._copied_count = leader.chain.next_index
         self._has_marker = False
-        self._is_billed = any(bills_requests(member.store) for member in self._stores.members)
 
     async def run(self) -> None:
         """Each kind of object has its own loop, so that a long history does not delay the others."""
@@ -111,8 +112,8 @@ class Scrubber:
 
     async def _pause_while_idle(self) -> None:
         """The log counts as idle once all its entries have their second copy."""
-        for _ in range(IDLE_PAUSE_INTERVAL_COUNT * SUSPECT_PASSES_PER_INTERVAL if self._is_billed else 0):
-            if self._copied_count != self._chain.next_index:
+        for _ in range(IDLE_PAUSE_INTERVAL_COUNT * SUSPECT_PASSES_PER_INTERVAL):
+            if not self._stores.is_billed or self._copied_count != self._chain.next_index:
                 return
             await asyncio.sleep(self._interval_seconds / SUSPECT_PASSES_PER_INTERVAL)
 
@@ -166,20 +167,35 @@ class Scrubber:
 
 
 async def check_after_rollback(
-    stores: StoreSet, chain: Chain, tail: EncodedEntry, epoch: str, is_rolled_back: bool
+    stores: StoreSet, chain: Chain, tail: EncodedEntry, epoch: str, is_rolled_back: bool, may_hide_gap: bool
 ) -> dict[str, bool]:
-    """Return a claimant's `loss_changes`, and write its lost entries again, if the tail's parent is lost.
+    """Return a claimant's `loss_changes`, and write its lost entries again, if the log has a gap.
 
     The previous leader has then stopped at a rollback, which the claimant's memory would hide for a while.
+    Unless `may_hide_gap`, only the tail's parent can be lost.
     """
     parent = tail.entry.parent
-    parent_name = parent and format_entry_name(parent.epoch, parent.index)
-    if not (is_rolled_back or (parent_name and await _is_lost(stores, parent_name))):
+    parent_names = [format_entry_name(parent.epoch, parent.index)] if parent else []
+
+    async def select_unlisted_entries() -> list[str]:
+        """Another process may already have written the parent again, but not yet the entries before it."""
+        indices = range(max(chain.packed_count, tail.entry.packed_count), chain.next_index)
+        if not may_hide_gap or not (
+            names := list(map(chain.get_entry_name, indices[-MAX_LISTED_ENTRY_COUNT:]))
+        ):
+            return []
+        unlisted_names, _ = await _select_unlisted(stores, LOG_PREFIX, set(names))
+        return await _select_lost(stores, unlisted_names[-CONCURRENT_READ_COUNT:])
+
+    if not is_rolled_back and not any(
+        await asyncio.gather(_select_lost(stores, parent_names), select_unlisted_entries())
+    ):
         return {}
-    for index, content in enumerate(chain.unpacked_entries, chain.packed_count):
-        if await _is_lost(stores, name := chain.get_entry_name(index)):
-            await require_own_epoch(stores, epoch)
-            await stores.write_object(name, content)
+    names = map(chain.get_entry_name, range(chain.packed_count, chain.next_index))
+    contents = dict(zip(names, chain.unpacked_entries, strict=True))
+    for name in await _select_lost(stores, list(contents)):
+        await require_own_epoch(stores, epoch)
+        await stores.write_object(name, contents[name])
     return await find_missing_blobs(stores, {*chain.live_blobs, *tail.entry.blob_changes})
 
 
@@ -199,15 +215,23 @@ async def find_missing_blobs(stores: StoreSet, names: Iterable[str]) -> dict[str
     """Return `loss_changes` for the blobs of `names` that no store has."""
     if not (blob_names := {name for name in names if name.startswith(BLOB_PREFIX)}):
         return {}
-    start_after = min(blob_names)[:-1]
+    missing_names, has_listed_all = await _select_unlisted(stores, BLOB_PREFIX, blob_names)
+    return dict.fromkeys(missing_names if has_listed_all else await _select_lost(stores, missing_names), True)
+
+
+async def _select_unlisted(stores: StoreSet, prefix: str, names: set[str]) -> tuple[list[str], bool]:
+    """Return those that a majority does not list, in order, and whether all stores have answered."""
+    start_after = min(names)[:-1]
     listings = await stores.gather_results(
-        lambda member: member.list_objects(BLOB_PREFIX, start_after), stores.is_majority
+        lambda member: member.list_objects(prefix, start_after), stores.is_majority
     )
-    missing_names = sorted(blob_names.difference(*(listing.names for listing in listings.values())))
-    if not stores.is_all(listings):
-        results = map_concurrently(functools.partial(_is_lost, stores), missing_names, CONCURRENT_READ_COUNT)
-        missing_names = list(itertools.compress(missing_names, [is_lost async for is_lost in results]))
-    return dict.fromkeys(missing_names, True)
+    return sorted(names.difference(*(item.names for item in listings.values()))), stores.is_all(listings)
+
+
+async def _select_lost(stores: StoreSet, names: list[str]) -> list[str]:
+    results = map_concurrently(functools.partial(_is_lost, stores), names, CONCURRENT_READ_COUNT)
+    async with contextlib.aclosing(results):
+        return list(itertools.compress(names, [is_lost async for is_lost in results]))
 
 
 async def _is_lost(stores: StoreSet, name: str) -> bool:

@@ -10,7 +10,14 @@ import msgspec
 from splittune.commitlog.format import LOG_PREFIX, NAME_PATTERN, find_history_epoch
 from splittune.errors import NotLeaderError, ObjectLostError, StoreUnavailableError
 from splittune.futures import suppress_exception_log
-from splittune.objects.interface import Listing, ObjectStore, get_content, is_intact, seal_object
+from splittune.objects.interface import (
+    Listing,
+    ObjectStore,
+    bills_requests,
+    get_content,
+    is_intact,
+    seal_object,
+)
 
 MAX_STRAGGLER_COUNT = 64
 """A store is skipped while it has this many operations that nobody awaits, which bounds their memory."""
@@ -85,6 +92,7 @@ class StoreSet:
         assert stores and (not prefix or prefix.endswith("/"))
         self.members = [Member(store, prefix, hidden_epochs) for store in stores]
         self.prefix = prefix
+        self.is_billed = any(map(bills_requests, stores))
         self.majority_count = len(stores) // 2 + 1
         self.suspect_names: collections.deque[str] = collections.deque(maxlen=MAX_SUSPECT_COUNT)
         """Objects that a read or a listing has missed. The leader's scrubber checks them first."""

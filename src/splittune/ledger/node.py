@@ -115,6 +115,17 @@ class LedgerNode:
             self._catch_up_time = start_time
             return is_complete
 
+    async def apply_entries(self, contents: Sequence[bytes], leader_position: LogPosition) -> bool:
+        """Apply a leader's `list_recent_entries`. Return False if `catch_up` must read the rest."""
+        async with self._follower_lock:
+            if self._writer or not self.has_state:
+                return False
+            self.follower.apply_committed_entries(contents)
+            self._check_manifest()
+            if is_complete := self.follower.contains_position(leader_position):
+                self._catch_up_time = time.monotonic()
+            return is_complete
+
     async def claim_leadership(self, address: str = "", failed_epoch: str | None = None) -> None:
         """Fence every earlier leader. It is safe at any time. Raises NotLeaderError after a lost race."""
         if not self.has_state:
