@@ -1,6 +1,9 @@
 import asyncio
 import contextlib
+import os
+import resource
 import socket
+import sys
 import time
 from types import SimpleNamespace
 from unittest import mock
@@ -52,11 +55,18 @@ class Server(contextlib.AsyncExitStack):
         self.push_async_callback(self.runner.cleanup)
         return self
 
-    async def open_client(self, host="127.0.0.1", uses_tls=True):
+    async def open_client(self, host="127.0.0.1", uses_tls=True, connected=None):
         context = self._client_context if uses_tls else None
-        client = await asyncio.open_connection(host, self._port, ssl=context)
+        if connected:
+            client = await asyncio.open_connection(sock=connected, ssl=context, server_hostname=host)
+        else:
+            client = await asyncio.open_connection(host, self._port, ssl=context)
         self.callback(client[1].close)
         return client
+
+    def open_socket(self):
+        """The connection stays in the backlog until the event loop runs."""
+        return self.enter_context(socket.create_connection(("127.0.0.1", self._port)))
 
     def close_excess_connections(self, now):
         listener.close_excess_connections(self.runner, now)
@@ -208,6 +218,61 @@ def test_open_connection_is_served_while_a_new_one_waits_for_the_accept_rate(tmp
             with pytest.raises(TimeoutError):
                 await asyncio.wait_for(server.open_client(), 0.3)
             assert await send_request(client, "ping") == 200
+
+    uvloop.run(check_connections())
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
+@pytest.mark.parametrize(
+    ("is_closed", "max_backlog_seconds", "expected_count"),
+    [(True, 3600, 0), (False, -1, 2), (False, 3600, 8)],
+)
+def test_abandoned_connections_and_the_head_of_a_stale_backlog_get_no_handshake(
+    tmp_path, monkeypatch, is_closed, max_backlog_seconds, expected_count
+):
+    monkeypatch.setattr(acceptor, "MAX_BACKLOG_SECONDS", max_backlog_seconds, raising=False)
+    monkeypatch.setattr(acceptor, "MIN_SHED_BACKLOG_COUNT", 2, raising=False)
+    protocols = mock.Mock(wraps=listener._Connection)
+
+    async def count_handshakes():
+        async with Server(tmp_path) as server:
+            clients = [server.open_socket() for _ in range(8)]
+            for client in clients * is_closed:
+                client.close()
+            monkeypatch.setattr(listener, "_Connection", protocols)
+            await server.open_client(connected=server.open_socket())
+            return protocols.call_count - 1
+
+    assert uvloop.run(count_handshakes()) == expected_count
+
+
+def test_highest_descriptors_stay_free_for_the_server(tmp_path, monkeypatch):
+    async def check_connections():
+        async with Server(tmp_path) as server:
+            client = await server.open_client()
+            with monkeypatch.context() as patch:
+                os.close(free_descriptor := os.dup(0))
+                patch.setattr(resource, "getrlimit", lambda _: (free_descriptor + 1,) * 2)
+                with pytest.raises(ConnectionError):
+                    await server.open_client()
+                assert await send_request(client, "ping") == 200
+            assert await send_request(await server.open_client(), "ping") == 200
+
+    uvloop.run(check_connections())
+
+
+def test_idle_connections_are_closed_sooner_while_descriptors_are_scarce(tmp_path, monkeypatch):
+    async def check_connections():
+        async with Server(tmp_path) as server:
+            for _ in range(2):
+                assert await send_request(await server.open_client(), "admit", CREDENTIAL) == 200
+            connections = server.runner.server.connections
+            connections[1].data_received(b"POST /adm")
+            transports = [connection.transport for connection in connections]
+            for limit, idle_seconds, expected in ((5, 600, False), (4, -600, False), (4, 600, True)):
+                monkeypatch.setattr(resource, "getrlimit", lambda _, limit=limit: (limit, limit))
+                server.close_excess_connections(time.monotonic() + idle_seconds)
+                assert [transport.is_closing() for transport in transports] == [expected, False]
 
     uvloop.run(check_connections())
 

@@ -1,19 +1,37 @@
-"""Accepts TLS connections at a limited rate, so that a burst of handshakes cannot stall the event loop."""
+"""Accepts TLS connections at a limited rate, so that a burst of handshakes cannot stall the event loop.
+
+A connection that cannot be served is closed before its handshake, which is most of its cost.
+"""
 
 import asyncio
 import contextlib
 import itertools
+import resource
 import socket
 import ssl
 import time
 from collections.abc import Callable
+
+from splittune.sockets import read_tcp_state
 
 ACCEPT_INTERVAL_SECONDS = 0.002
 """The minimum, on average. Further connections wait in the kernel's backlog."""
 MAX_BURST_CONNECTION_COUNT = 16
 MAX_HANDSHAKE_COUNT = 1024
 """Past this, the oldest unfinished handshake is aborted. Each may hold a descriptor and 256 KB for 60 s."""
+MAX_BACKLOG_SECONDS = 1.0
+"""A third of a phone's timeout for the handshake. It applies while over `MIN_SHED_BACKLOG_COUNT` wait."""
+MIN_SHED_BACKLOG_COUNT = 128
+"""A shorter backlog is served in time, also if a pause of the process has made it old."""
+MAX_SHED_CONNECTION_COUNT = 256
+"""In one iteration of the event loop."""
+MAX_DESCRIPTOR_FRACTION = 7 / 8
+"""Of the limit on open files. The rest is for the server's own files and connections."""
 _ERROR_DELAY_SECONDS = 0.1
+
+
+def get_descriptor_limit() -> int:
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 
 async def accept_connections(
@@ -39,10 +57,7 @@ async def accept_connections(
                 # The process has no free file descriptor, or the client has reset the connection.
                 await asyncio.sleep(_ERROR_DELAY_SECONDS)
                 continue
-            connections = [connection]
-            with contextlib.suppress(OSError):
-                while len(connections) < max_burst_count:
-                    connections.append(listener.accept()[0])
+            connections = _accept_burst(listener, connection, max_burst_count)
             for connection in connections:
                 handshake = asyncio.create_task(run_handshake(connection))
                 handshakes[handshake] = None
@@ -57,3 +72,29 @@ async def accept_connections(
     finally:
         for handshake in handshakes:
             handshake.cancel()
+
+
+def _accept_burst(listener: socket.socket, connection: socket.socket, max_count: int) -> list[socket.socket]:
+    """Return up to `max_count` of `connection` and those that follow it, and close the skipped ones."""
+    connections = []
+    with contextlib.suppress(OSError):
+        for remaining_count in reversed(range(max_count + MAX_SHED_CONNECTION_COUNT)):
+            if _can_serve(listener, connection):
+                connections.append(connection)
+            else:
+                connection.close()
+            if len(connections) == max_count or not remaining_count:
+                break
+            connection, _ = listener.accept()
+    return connections
+
+
+def _can_serve(listener: socket.socket, connection: socket.socket) -> bool:
+    # The kernel assigns the lowest free descriptor, so this keeps the highest ones free.
+    if connection.fileno() >= MAX_DESCRIPTOR_FRACTION * get_descriptor_limit():
+        return False
+    if (state := read_tcp_state(connection)) is None:
+        return True
+    if state.silent_seconds > MAX_BACKLOG_SECONDS and (listener_state := read_tcp_state(listener)):
+        return state.is_established and listener_state.backlog_count <= MIN_SHED_BACKLOG_COUNT
+    return state.is_established

@@ -13,12 +13,14 @@ from aiohttp.http_exceptions import HttpProcessingError
 from splittune.errors import ConfigurationError
 from splittune.event_loop import cancel_requests_at_shutdown
 from splittune.processes import release_free_memory
-from splittune.shard.api.acceptor import MAX_BURST_CONNECTION_COUNT, accept_connections
+from splittune.shard.api.acceptor import MAX_BURST_CONNECTION_COUNT, accept_connections, get_descriptor_limit
 from splittune.shard.api.fair_share import rank_by_client, select_excess_items
 from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY
 from splittune.sockets import read_socket_bytes
 
 KEEP_ALIVE_SECONDS = 3600.0
+SHORT_KEEP_ALIVE_SECONDS = 30.0
+"""While the connections have half of the process's descriptors. A sleeping phone sends `check` sooner."""
 BACKLOG_CONNECTION_COUNT = 4096
 UNAUTHENTICATED_TIMEOUT_SECONDS = 60.0
 MAX_UNAUTHENTICATED_CONNECTIONS = 1024
@@ -68,8 +70,11 @@ class _Connection(web.RequestHandler):
     _metered_bytes = (0, 0)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.start_time = time.monotonic()
+        self.start_time = self._reply_time = time.monotonic()
         super().connection_made(transport)
+
+    def get_idle_seconds(self, now: float) -> float:
+        return 0.0 if self._unanswered_bytes else now - self._reply_time
 
     def data_received(self, data: bytes) -> None:
         self._unanswered_bytes += len(data)
@@ -85,7 +90,7 @@ class _Connection(web.RequestHandler):
             has_large_body or self._unanswered_bytes > MAX_UNAUTHENTICATED_BYTES
         ):
             self.abort_transport()
-        self._unanswered_bytes = 0
+        self._unanswered_bytes, self._reply_time = 0, time.monotonic()
         if (resp.content_length or 0) > LARGE_REPLY_BYTES and self.phone_id is not None:
             self.large_reply_phone_id = self.phone_id
         result = await super().finish_response(request, resp, start_time)
@@ -124,6 +129,10 @@ def close_excess_connections(runner: web.AppRunner, now: float) -> None:
     """
     assert runner.server is not None
     connections = cast(list[_Connection], runner.server.connections)
+    if 2 * len(connections) >= get_descriptor_limit():
+        for connection in connections:
+            if not connection.is_trusted and connection.get_idle_seconds(now) >= SHORT_KEEP_ALIVE_SECONDS:
+                connection.abort_transport()
     newest_first = [connection for connection in reversed(connections) if not connection.is_authenticated]
     for index, connection in enumerate(newest_first):
         age_seconds = now - connection.start_time
