@@ -65,6 +65,20 @@ def test_computing_limit_grows_with_the_run(token_count, expected_limit):
     assert plan.max_computing_token_count == expected_limit
 
 
+@pytest.mark.parametrize(
+    ("hint", "reported", "expected_limit"),
+    [(10**10, 4 * 10**8, 10**6), (10**10, 4 * 10**9, 1_600_000), (10**10, 8 * 10**6, 20_000)],
+)
+def test_hint_lifts_the_computing_limit_of_a_large_run_only_to_its_serial_passes(
+    hint, reported, expected_limit
+):
+    settings, progress = (
+        TrainingSettings(planned_token_count=hint),
+        RunProgress(reported_token_count=reported),
+    )
+    assert plan_rounds(settings, progress).max_computing_token_count == expected_limit
+
+
 def test_high_hint_loses_its_effect_as_the_plans_run_out():
     progress = RunProgress(reported_token_count=100, acknowledged_token_count=90)
     assert estimate_run_length(TrainingSettings(planned_token_count=1000), progress) == 110

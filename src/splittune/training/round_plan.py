@@ -62,7 +62,7 @@ def plan_rounds(
         if progress.cool_down_start_token_count is None:
             run_token_count = max(run_token_count, settings.planned_token_count or 0)
         return _plan_private_rounds(settings, run_token_count)
-    default_limit = _compute_default_computing_limit(run_token_count)
+    default_limit = _compute_default_computing_limit(run_token_count, settings.planned_token_count or 0)
     computing_limit = _select_limit(settings.computing_token_count, settings.round_token_count, default_limit)
     default_limit = min(run_token_count // MIN_SERIAL_STEP_COUNT, MAX_ADMITTED_RATIO * computing_limit)
     admitted_limit = _select_limit(
@@ -139,10 +139,12 @@ def _plan_private_rounds(settings: TrainingSettings, run_token_count: int) -> Ro
     )
 
 
-def _compute_default_computing_limit(run_token_count: int) -> int:
+def _compute_default_computing_limit(run_token_count: int, hinted_token_count: int) -> int:
+    """The hint raises only the upper bound, so a wrong one leaves the run its `SERIAL_PASS_COUNT`."""
     root = math.sqrt(run_token_count)
     min_limit = min(MIN_COMPUTING_LIMIT_FACTOR * root, MAX_SMALL_RUN_PASS_COUNT * NOMINAL_STEP_TOKEN_COUNT)
-    max_limit = min(MAX_COMPUTING_LIMIT_FACTOR * root, run_token_count / MIN_SERIAL_PASS_COUNT)
+    max_root = math.sqrt(max(run_token_count, hinted_token_count))
+    max_limit = min(MAX_COMPUTING_LIMIT_FACTOR * max_root, run_token_count / MIN_SERIAL_PASS_COUNT)
     return math.ceil(min(max(run_token_count / SERIAL_PASS_COUNT, min_limit), max_limit))
 
 
