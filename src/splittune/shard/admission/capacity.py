@@ -76,6 +76,7 @@ class StepRate:
         self.mean_token_count = 0.0
         self.mean_seconds = 1.0
         self.keyframe_fraction = 0.0
+        self.peak_tokens_per_second = 0.0
         self._mean_concurrent_token_count = 0.0
         self._admitted_count = 0
         self._completed_count = 0
@@ -103,6 +104,8 @@ class StepRate:
         self._mean_concurrent_token_count += (
             concurrent_token_count - self._mean_concurrent_token_count
         ) / self._completed_count
+        if self._completed_count == AVERAGED_STEP_COUNT:
+            self.peak_tokens_per_second = max(self.peak_tokens_per_second, self.estimate_tokens_per_second(0))
 
     def estimate_tokens_per_second(self, admitted_token_count: float) -> float:
         """Little's law. Unlike a count of recent completions, this does not fall to zero in an outage.

@@ -21,7 +21,7 @@ class Deferrals:
         self._fleet_count = 0.0
         self._count_time = 0.0
         self._end_time = -math.inf
-        """When the shard would have served all deferred phones."""
+        """When all deferred phones will have returned."""
         self._phone_seconds = 1.0
 
     def record_counts(self, own_count: int, fleet_count: int, shard_count: int, now: float) -> None:
@@ -32,10 +32,10 @@ class Deferrals:
             self.max_phone_count = own_count + (self._fleet_limit - self._fleet_count) / shard_count
 
     def draw_hint(self, phone_seconds: float, now: float) -> float:
-        """`phone_seconds` is the shard's time for one phone's steps."""
+        """Deferred phones return about `phone_seconds` apart, and the last ones as densely as the first."""
         self._phone_seconds = phone_seconds
         self._end_time = min(max(self._end_time, now) + phone_seconds, now + MAX_SPREAD_SECONDS)
-        return MIN_HINT_SECONDS + self._random.uniform(0, self._end_time - now)
+        return MIN_HINT_SECONDS + self._random.uniform(0.5, 1) * (self._end_time - now)
 
     def count_phones(self, now: float) -> int:
         """Estimate the deferred phones that have yet to return."""

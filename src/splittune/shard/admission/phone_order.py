@@ -109,6 +109,10 @@ class PhoneOrder:
         max_token_count = MAX_UNTRUSTED_RATIO * largest[0]
         return self._total_token_count - sum(max(count - max_token_count, 0) for count in largest)
 
+    def compute_largest_fraction(self) -> float:
+        """Return the largest phone's part of the remaining tokens."""
+        return self._list_largest_token_counts()[-1] / max(self._total_token_count, 1)
+
     def count_phone_tokens(self, phones: Iterable[QueuedPhone]) -> int:
         """Return the part of `count_remaining_tokens` that belongs to `phones`."""
         max_token_count = MAX_UNTRUSTED_RATIO * self._list_largest_token_counts()[0]
@@ -149,8 +153,8 @@ class PhoneOrder:
         if remaining_token_count:
             self._add_rank(phone)
 
-    def undo_admission(self, phone: QueuedPhone) -> None:
-        """Make the phone of a failed step due again. It follows those that are due, so it can starve none."""
+    def make_due(self, phone: QueuedPhone) -> None:
+        """The phone follows those that are already due, so it can starve none."""
         if phone.position.virtual_time > self._virtual_time:
             self.remove_rank(phone)
             phone.position = self._create_position(self._virtual_time)

@@ -32,6 +32,10 @@ INITIAL_MAX_HINT_SECONDS = 8.0
 """The first steps are up to 10 times too slow, so the longest hint grows from this with the queue's age."""
 MAX_HINT_SECONDS = 6 * 3600.0
 
+IDLE_TIME_CONSTANT_SECONDS = 2.0
+MAX_IDLE_FRACTION = 0.7
+"""Above it, the sleeping phones' hints were too long, and no phone is paced (journal/fleet-scheduling.md)."""
+
 RANK_TIMEOUT_SECONDS = 2.0
 PHONE_TIMEOUT_SECONDS = 60.0
 
@@ -85,6 +89,8 @@ class AdmissionQueue:
         self._wait_deadlines: dict[Slot, float] = {}
         self._overdue_token_count = 0
         self._displaced_run_length = 0
+        self._idle_fraction = 0.0
+        """The part of the recent time in which another step could have started."""
         self._started_at = 0.0
         self._polled_at = math.inf
         self._swept_at = -math.inf
@@ -110,7 +116,7 @@ class AdmissionQueue:
     def estimate_phone_seconds(self, default_token_count: int) -> float:
         """Return the shard's time for the remaining steps of an average phone."""
         token_count = self._order.count_remaining_tokens() / max(self.phone_count, 1) or default_token_count
-        return max(token_count, 1) / self._estimate_tokens_per_second()
+        return max(token_count, 1) / self._estimate_peak_tokens_per_second()
 
     def list_slots(self) -> list[Slot]:
         """Return the admitted slots and the waiting ones."""
@@ -123,6 +129,8 @@ class AdmissionQueue:
     def request_slot(self, slot: Slot, *, may_wait: bool, now: float) -> bool:
         """Return True if the slot is admitted and False if it waits, or raise `RefusalError`."""
         phone = self._enqueue_phone(slot, now)
+        if self._is_underused():
+            self._order.make_due(phone)
         if self._is_ahead(slot):
             # The keyframe budget slows the pace, and an operator must see it as the cause.
             cause = (
@@ -153,8 +161,13 @@ class AdmissionQueue:
     def poll_slots(self, capacity: Capacity, now: float) -> list[tuple[Slot, RefusalError | None]]:
         """Apply `capacity`. Return the slots that stop waiting, each with its refusal or None if admitted."""
         self.capacity = capacity
+        elapsed_seconds = max(now - self._polled_at, 0.0)
         if not self._wait_deadlines or self._rate.is_stalled(now):
-            self._order.skip_tokens(self._estimate_tokens_per_second() * max(now - self._polled_at, 0.0))
+            self._order.skip_tokens(self._estimate_tokens_per_second() * elapsed_seconds)
+        free_token_count = capacity.admitted_token_count - self.admitted_token_count
+        is_idle = not self._wait_deadlines and free_token_count >= self._rate.mean_token_count
+        weight = -math.expm1(-elapsed_seconds / IDLE_TIME_CONSTANT_SECONDS)
+        self._idle_fraction += weight * (is_idle - self._idle_fraction)
         self._polled_at = now
         self._remove_overdue_phones(now)
         admitted = self._admit_waiting_slots(now)
@@ -276,7 +289,8 @@ class AdmissionQueue:
         slot.admitted_at = now
         slot.concurrent_token_count = self.admitted_token_count
         has_predecessor = any(position < phone.position for position in positions)
-        if slot.remaining_token_count and (has_predecessor or self._is_ahead(slot)):
+        must_wait = has_predecessor or (self._is_ahead(slot) and not self._is_underused())
+        if slot.remaining_token_count and must_wait:
             slot.next_step_delay_seconds = self._issue_hint(slot, now)
 
     def _cancel_wait(self, slot: Slot) -> None:
@@ -297,7 +311,7 @@ class AdmissionQueue:
             phone.has_expired_attempt = False
             self._rate.record_completion(slot.admitted_at, slot.concurrent_token_count, now)
             return
-        self._order.undo_admission(phone)
+        self._order.make_due(phone)
         phone.has_expired_attempt |= outcome is Outcome.EXPIRED
 
     def _remove_overdue_phones(self, now: float) -> None:
@@ -316,6 +330,13 @@ class AdmissionQueue:
 
     def _estimate_tokens_per_second(self) -> float:
         """Return the throughput at full capacity. It exceeds the actual one while capacity is unused."""
+        return 1 / max(self._estimate_token_seconds())
+
+    def _estimate_peak_tokens_per_second(self) -> float:
+        return max(self._estimate_tokens_per_second(), self._rate.peak_tokens_per_second)
+
+    def _estimate_token_seconds(self) -> tuple[float, float]:
+        """Return the interval between tokens that the capacity allows, and that of the keyframe budget."""
         is_phone_limited = self.active_phone_count >= self.capacity.active_phone_count
         token_count = self.admitted_token_count if is_phone_limited else self.capacity.admitted_token_count
         rate = self._rate
@@ -323,7 +344,15 @@ class AdmissionQueue:
         keyframe_seconds = rate.keyframe_fraction * self._keyframes.estimate_step_seconds(
             step_token_count, self.capacity.keyframe_bytes_per_second
         )
-        return 1 / max(1 / rate.estimate_tokens_per_second(token_count), keyframe_seconds / step_token_count)
+        return 1 / rate.estimate_tokens_per_second(token_count), keyframe_seconds / step_token_count
+
+    def _is_underused(self) -> bool:
+        """Beside a large phone, faster steps of the others would only leave it alone for longer."""
+        if self._idle_fraction <= MAX_IDLE_FRACTION or self._wait_deadlines:
+            return False
+        capacity_seconds, keyframe_seconds = self._estimate_token_seconds()
+        has_large_phone = self._order.compute_largest_fraction() > LARGE_PHONE_FRACTION
+        return keyframe_seconds < capacity_seconds and not has_large_phone
 
     @property
     def _early_seconds(self) -> float:
@@ -342,7 +371,11 @@ class AdmissionQueue:
         wait_seconds = self._estimate_wait_seconds(slot)
         lead_seconds = (1 - HINT_FRACTION) * wait_seconds + HINT_LEAD_SECONDS
         hint_seconds = max(wait_seconds - min(lead_seconds, self._early_seconds / 2), MIN_HINT_SECONDS)
-        max_seconds = min(INITIAL_MAX_HINT_SECONDS + 2 * (now - self._started_at), MAX_HINT_SECONDS)
+        # If the shard returns to its peak rate, the other phones finish in this time.
+        run_seconds = self._order.count_remaining_tokens() / self._estimate_peak_tokens_per_second()
+        max_seconds = min(
+            INITIAL_MAX_HINT_SECONDS + min(2 * (now - self._started_at), run_seconds), MAX_HINT_SECONDS
+        )
         if hint_seconds > max_seconds:
             # Clamping would make a burst of phones return together.
             hint_seconds = max_seconds / 2 + hint_seconds % (max_seconds / 2)

@@ -21,6 +21,8 @@ TICK_SECONDS = 0.05
 TIME_CONSTANT_JOB_COUNT = 2
 """Loads are averaged over this many job durations, so capacity grows about as fast as workers take steps."""
 MIN_TIME_CONSTANT_SECONDS = 0.25
+RETURN_INTERVAL_FRACTION = 0.7
+"""Of a phone's time on the shard. An early return costs a check-in, and a late one leaves the shard idle."""
 SPARE_KEYFRAME_SECONDS = 1.0
 """A lost shard's share of keyframe bytes counts as sent, so without a shortage it asks for only this much."""
 
@@ -88,7 +90,7 @@ class Admission:
         return not self.is_full or self._queue.has_phone(phone_id)
 
     def defer_phone(self, remaining_token_count: int) -> RefusalError:
-        phone_seconds = self._queue.estimate_phone_seconds(remaining_token_count)
+        phone_seconds = RETURN_INTERVAL_FRACTION * self._queue.estimate_phone_seconds(remaining_token_count)
         hint_seconds = self.deferrals.draw_hint(phone_seconds, time.monotonic())
         return RefusalError(RefusalCode.TOO_MANY_PHONES, retry_after_seconds=hint_seconds)
 
