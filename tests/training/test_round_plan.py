@@ -66,15 +66,21 @@ def test_computing_limit_grows_with_the_run(token_count, expected_limit):
 
 
 @pytest.mark.parametrize(
-    ("hint", "reported", "expected_limit"),
-    [(10**10, 4 * 10**8, 10**6), (10**10, 4 * 10**9, 1_600_000), (10**10, 8 * 10**6, 20_000)],
+    ("hint", "reported", "acknowledged", "expected_limit"),
+    [
+        (160, 40, 0, 100_000),
+        (900, 40, 0, 200_000),
+        (900, 100, 0, 480_000),
+        (900, 300, 300, 375_000),
+        (900, 500, 500, 480_000),
+    ],
 )
-def test_hint_lifts_the_computing_limit_of_a_large_run_only_to_its_serial_passes(
-    hint, reported, expected_limit
+def test_large_plan_lifts_the_computing_limit_while_reported_tokens_remain(
+    hint, reported, acknowledged, expected_limit
 ):
-    settings, progress = (
-        TrainingSettings(planned_token_count=hint),
-        RunProgress(reported_token_count=reported),
+    settings = TrainingSettings(planned_token_count=hint * 10**6)
+    progress = RunProgress(
+        reported_token_count=reported * 10**6, acknowledged_token_count=acknowledged * 10**6
     )
     assert plan_rounds(settings, progress).max_computing_token_count == expected_limit
 

@@ -15,6 +15,10 @@ MAX_SMALL_RUN_PASS_COUNT = 2
 """`MIN_COMPUTING_LIMIT_FACTOR` raises the limit to at most this many passes. More of them cost accuracy."""
 MAX_COMPUTING_LIMIT_FACTOR = 16
 """Times the square root of the run's tokens, since the critical batch size grows no faster than that."""
+LARGE_RUN_TOKEN_COUNT = (SERIAL_PASS_COUNT * MAX_COMPUTING_LIMIT_FACTOR) ** 2
+"""A larger run has more than `SERIAL_PASS_COUNT` passes."""
+MAX_EXTRA_REMAINING_WEIGHT = 2
+"""With it, a run whose `planned_token_count` is far too high still has 370 serial passes."""
 MIN_SERIAL_PASS_COUNT = 30
 """Lower limit on the run's tokens over those in gradient passes."""
 MIN_SERIAL_STEP_COUNT = 20
@@ -62,7 +66,11 @@ def plan_rounds(
         if progress.cool_down_start_token_count is None:
             run_token_count = max(run_token_count, settings.planned_token_count or 0)
         return _plan_private_rounds(settings, run_token_count)
-    default_limit = _compute_default_computing_limit(run_token_count, settings.planned_token_count or 0)
+    default_limit = _compute_default_computing_limit(
+        run_token_count,
+        max(settings.planned_token_count or 0, run_token_count),
+        progress.remaining_token_count,
+    )
     computing_limit = _select_limit(settings.computing_token_count, settings.round_token_count, default_limit)
     default_limit = min(run_token_count // MIN_SERIAL_STEP_COUNT, MAX_ADMITTED_RATIO * computing_limit)
     admitted_limit = _select_limit(
@@ -139,13 +147,18 @@ def _plan_private_rounds(settings: TrainingSettings, run_token_count: int) -> Ro
     )
 
 
-def _compute_default_computing_limit(run_token_count: int, hinted_token_count: int) -> int:
-    """The hint raises only the upper bound, so a wrong one leaves the run its `SERIAL_PASS_COUNT`."""
+def _compute_default_computing_limit(
+    run_token_count: int, planned_token_count: int, remaining_token_count: int
+) -> int:
+    """A large plan counts for more while few phones have joined (journal/fleet-scheduling.md)."""
+    extra_weight = min(max(planned_token_count / LARGE_RUN_TOKEN_COUNT - 1, 0), MAX_EXTRA_REMAINING_WEIGHT)
+    token_count = run_token_count + extra_weight * remaining_token_count
     root = math.sqrt(run_token_count)
     min_limit = min(MIN_COMPUTING_LIMIT_FACTOR * root, MAX_SMALL_RUN_PASS_COUNT * NOMINAL_STEP_TOKEN_COUNT)
-    max_root = math.sqrt(max(run_token_count, hinted_token_count))
-    max_limit = min(MAX_COMPUTING_LIMIT_FACTOR * max_root, run_token_count / MIN_SERIAL_PASS_COUNT)
-    return math.ceil(min(max(run_token_count / SERIAL_PASS_COUNT, min_limit), max_limit))
+    max_limit = min(
+        MAX_COMPUTING_LIMIT_FACTOR * math.sqrt(planned_token_count), run_token_count / MIN_SERIAL_PASS_COUNT
+    )
+    return math.ceil(min(max(token_count / SERIAL_PASS_COUNT, min_limit), max_limit))
 
 
 def _select_limit(configured_limit: int | None, round_token_count: int | None, default_limit: int) -> int:
