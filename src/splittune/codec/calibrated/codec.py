@@ -94,9 +94,13 @@ def _compile_kernels() -> None:
     add_low_rank_matrix(matrix, np.zeros((4, 4), np.float32), matrix.copy())
     select_prediction(matrix, 1.0, RowDictionary([build_page(matrix, np.arange(4))], 16), groups_rows=True)
     build_group_rotations(np.arange(4))
+    adapter_codec, weights = LatticeAdapterCodec([(4, 16), (16, 4)]), np.resize(matrix, 2 * matrix.size)
+    adapter_codec.encode_gradient(weights, random_generator)
+    adapter_codec.encode_sync(adapter_codec.quantize(weights, None), None)
     writer = SymbolWriter()
     code = encode_matrix(matrix, random_generator, is_unbiased=True, rotates_rows=True)
     apply_class_gains(matrix, code, fit_class_gains(matrix, matrix, code))
+    code.classes.compute_row_factors()
     write_matrix_code(writer, code)
     decode_matrix(read_matrix_code(SymbolReader(writer.finish()), *matrix.shape))
 

@@ -59,26 +59,34 @@ def select_prediction(
         keys = np.zeros((-(-len(dictionary) // LANE_COUNT) * LANE_COUNT, unit_rows.shape[1]), np.float32)
         keys[: len(dictionary)] = clusters.values[:, :_KEY_COLUMN_COUNT]
         _normalize_rows(keys)
+        key_columns = keys.T.copy()
+        del keys
         noise_energy = float(np.sum(noise_variance / np.square(column_scales, dtype=np.float64)))
         min_saved_fraction = 1 - 4 ** (-(math.log2(len(dictionary)) + _PREDICTOR_OVERHEAD_BITS) / width)
         for start in range(0, row_count, _CHUNK_ROW_COUNT):
-            chunk = slice(start, start + _CHUNK_ROW_COUNT)
-            targets = residuals = coefficients[chunk] / column_scales
-            for max_count in _PASS_PREDICTOR_LIMITS:
-                scores = residuals[:, :_KEY_COLUMN_COUNT] @ keys.T
+            targets = residuals = coefficients[start : start + _CHUNK_ROW_COUNT] / column_scales
+            rows = np.arange(start, start + len(targets))
+            for pass_index, max_count in enumerate(_PASS_PREDICTOR_LIMITS):
+                # No predictor saves more than a row's residual, and an unchanged row has no new candidates.
+                energies = compute_row_energies(residuals, None)
+                is_open = energies > min_saved_fraction * (energies + noise_energy)
+                if pass_index:
+                    is_open &= counts[rows] > 0
+                rows, targets = rows[is_open], targets[is_open]
                 residuals = _select_predictors(
                     targets,
+                    rows,
                     clusters.values,
-                    _find_candidates(scores, _CANDIDATE_COUNT),
+                    _find_candidates(residuals[is_open, :_KEY_COLUMN_COUNT] @ key_columns, _CANDIDATE_COUNT),
                     max_count,
                     noise_energy,
                     min_saved_fraction,
-                    counts[chunk],
-                    indexes[chunk],
-                    gains[chunk],
+                    counts,
+                    indexes,
+                    gains,
                 )
         gains /= clusters.row_scales[indexes]
-        joins = (counts > 0) & (np.vecdot(unit_rows, keys[indexes[:, 0]]) > _MIN_CLUSTER_COSINE)
+        joins = (counts > 0) & (np.vecdot(unit_rows, key_columns.T[indexes[:, 0]]) > _MIN_CLUSTER_COSINE)
     is_used = np.arange(MAX_PREDICTOR_COUNT) < counts[:, None]
     gain_codes = np.rint(np.nan_to_num(gains[is_used] * compute_gain_divisor(width)))
     return RowPrediction(
@@ -150,6 +158,7 @@ def _compute_dot_product(left: np.ndarray, right: np.ndarray) -> float:
 @export_kernel()
 def _select_predictors(
     targets: Float32Matrix,
+    rows: Int64Vector,
     clusters: Int8Matrix,
     candidates: Int64Matrix,
     max_count: int,
@@ -159,7 +168,7 @@ def _select_predictors(
     indexes: Int64Matrix,
     gains: Float32Matrix,
 ) -> Float32Matrix:
-    """Extend each row's `counts` and `indexes` from its candidates, refit `gains`, and return the residuals.
+    """Extend `counts` and `indexes` of `rows` from their candidates, refit `gains`, and return the residuals.
 
     `factors` is the Cholesky factor of the selected clusters' Gram matrix, continued to all others. `norms`
     and `products` are those of the clusters' parts that are orthogonal to the selected ones.
@@ -169,12 +178,12 @@ def _select_predictors(
     options, selected = np.empty(capacity, np.int64), np.empty(capacity, np.int64)
     factors, projections = np.empty((capacity, capacity)), np.empty(capacity)
     norms, min_norms, products = np.empty(capacity), np.empty(capacity), np.empty(capacity)
-    for row in range(len(targets)):
-        target, residual, kept_count = targets[row], residuals[row], counts[row]
+    for index, row in enumerate(rows):
+        target, residual, kept_count = targets[index], residuals[index], counts[row]
         option_count = kept_count + candidates.shape[1]
         for option in range(option_count):
             options[option] = (
-                indexes[row, option] if option < kept_count else candidates[row, option - kept_count]
+                indexes[row, option] if option < kept_count else candidates[index, option - kept_count]
             )
             source, vector = clusters[options[option]], vectors[option]
             for column in range(width):

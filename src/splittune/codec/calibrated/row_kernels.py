@@ -38,20 +38,6 @@ def compute_row_energies(matrix: Float32Matrix, subtrahend: Float32Matrix | None
 
 
 @export_kernel(fastmath=_SUM_FLAGS)
-def compute_weighted_row_energies(
-    matrix: Float32Matrix, start: int, column_weights: Float32Vector
-) -> Float32Vector:
-    """Return float32 `matrix[:, start : start + len(column_weights)] ** 2 @ column_weights`."""
-    energies = np.empty(len(matrix), np.float32)
-    for row in range(len(matrix)):
-        energy, values = np.float32(0), matrix[row, start:]
-        for column in range(len(column_weights)):
-            energy += values[column] * values[column] * column_weights[column]
-        energies[row] = energy
-    return energies
-
-
-@export_kernel(fastmath=_SUM_FLAGS)
 def compute_weighted_column_energies(
     matrix: Float32Matrix, start: int, end: int, row_weights: Float32Vector
 ) -> Float32Vector:

@@ -8,9 +8,10 @@ import numpy as np
 
 from splittune.codec.calibrated.matrix_code import RowStructure
 from splittune.codec.calibrated.row_rotations import rotate_rows
+from splittune.codec.calibrated.variance_classes import locate_band, measure_class_range
 from splittune.codec.levels import expand_levels, round_to_levels
 from splittune.kernels.compilation import compile_kernel, export_kernel
-from splittune.kernels.signatures import Float32Matrix, Float32Vector, Float64Matrix, Int32Vector
+from splittune.kernels.signatures import Float32Matrix, Float32Vector, Float64Matrix, Int32Matrix, Int32Vector
 
 CLASS_COUNT = 48
 MAX_GAIN_LEVEL = 511
@@ -26,9 +27,8 @@ def fit_class_gains(target: np.ndarray, coefficients: np.ndarray, keyframe: RowS
     rotated = [target.copy(), coefficients.copy()]
     for matrix in rotated:
         rotate_rows(matrix, keyframe.rotations, False)
-    energies, products = np.sum(
-        [_sum_class_products(*rotated, *band) for band in keyframe.classes.iterate_bands()], axis=0
-    )
+    classes = keyframe.classes
+    energies, products = _sum_class_products(*rotated, classes.row_classes, classes.column_classes)
     factors = np.divide(products, energies, out=np.ones(CLASS_COUNT), where=products > 0)
     gains = factors.clip(_MIN_SHRINKAGE_FACTOR, 1) ** -_GAIN_EXPONENT
     return round_to_levels(gains, levels_per_octave=_LEVELS_PER_OCTAVE).clip(0, MAX_GAIN_LEVEL)
@@ -38,8 +38,7 @@ def apply_class_gains(coefficients: np.ndarray, keyframe: RowStructure, gain_lev
     """Multiply `coefficients` in place, in the rotated rows of `keyframe`."""
     gains = expand_levels(gain_levels, _LEVELS_PER_OCTAVE).astype(np.float32)
     rotate_rows(coefficients, keyframe.rotations, False)
-    for band in keyframe.classes.iterate_bands():
-        _multiply_classes(coefficients, gains, *band)
+    _multiply_classes(coefficients, gains, keyframe.classes.row_classes, keyframe.classes.column_classes)
     rotate_rows(coefficients, keyframe.rotations, True)
 
 
@@ -50,31 +49,41 @@ def _compute_class_index(row_class: int, column_class: int) -> int:
 
 @export_kernel()
 def _sum_class_products(
-    target: Float32Matrix,
-    decoded: Float32Matrix,
-    first_column: int,
-    row_classes: Int32Vector,
-    column_classes: Int32Vector,
+    target: Float32Matrix, decoded: Float32Matrix, row_classes: Int32Matrix, column_classes: Int32Vector
 ) -> Float64Matrix:
     """Return each class's sums of `target * target` and of `target * decoded`."""
     sums = np.zeros((2, CLASS_COUNT))
-    for row, row_class in enumerate(row_classes):
-        for column, column_class in enumerate(column_classes, first_column):
-            index = _compute_class_index(row_class, column_class)
-            value = np.float64(target[row, column])
-            sums[0, index] += value * value
-            sums[1, index] += value * decoded[row, column]
+    for band, classes in enumerate(row_classes):
+        start, end = locate_band(band, len(row_classes), len(column_classes))
+        min_class, class_count = measure_class_range(classes)
+        column_sums = np.zeros((class_count, 2, end - start))
+        for row, row_class in enumerate(classes):
+            energies, products = column_sums[row_class - min_class, 0], column_sums[row_class - min_class, 1]
+            for column in range(end - start):
+                value = np.float64(target[row, np.uint64(start + column)])
+                energies[column] += value * value
+                products[column] += value * decoded[row, np.uint64(start + column)]
+        for key in range(class_count):
+            for column in range(end - start):
+                index = _compute_class_index(min_class + key, column_classes[start + column])
+                sums[0, index] += column_sums[key, 0, column]
+                sums[1, index] += column_sums[key, 1, column]
     return sums
 
 
 @export_kernel()
 def _multiply_classes(
-    matrix: Float32Matrix,
-    gains: Float32Vector,
-    first_column: int,
-    row_classes: Int32Vector,
-    column_classes: Int32Vector,
+    matrix: Float32Matrix, gains: Float32Vector, row_classes: Int32Matrix, column_classes: Int32Vector
 ) -> None:
-    for row, row_class in enumerate(row_classes):
-        for column, column_class in enumerate(column_classes, first_column):
-            matrix[row, column] *= gains[_compute_class_index(row_class, column_class)]
+    for band, classes in enumerate(row_classes):
+        start, end = locate_band(band, len(row_classes), len(column_classes))
+        min_class, class_count = measure_class_range(classes)
+        factors = np.empty((class_count, end - start), np.float32)
+        for key in range(class_count):
+            for column in range(end - start):
+                factors[key, column] = gains[
+                    _compute_class_index(min_class + key, column_classes[start + column])
+                ]
+        for row, row_class in enumerate(classes):
+            for column in range(end - start):
+                matrix[row, np.uint64(start + column)] *= factors[np.uint64(row_class - min_class), column]

@@ -28,6 +28,8 @@ _MAX_CLASS = 63
 def _flatten_contexts(contexts: np.ndarray | None, shape: tuple[int, ...]) -> np.ndarray:
     if contexts is None:
         return _NO_CONTEXTS
+    if contexts.dtype == np.uint8 and contexts.shape == shape:
+        return contexts.flatten()
     assert contexts.min() >= 0 and contexts.max() <= 255, "contexts must be from 0 to 255"
     return np.full(shape, contexts, np.uint8).ravel()
 
