@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import dataclasses
+import types
 
 import pytest
 
+from splittune.aggregator import retained_blobs
 from splittune.commitlog.restart import fill_gap
 from splittune.commitlog.scrubber import Scrubber
 from splittune.config.store_url import get_store_directory
@@ -271,24 +273,39 @@ def pause_scrubbers(monkeypatch):
     return is_resumed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader reads a round's blobs only later")
 def test_round_directly_before_the_loss_survives_a_restore_under_the_leader(access, tmp_path, monkeypatch):
-    # The store is lost within the first interval of the retention.
-    monkeypatch.setattr("splittune.aggregator.retained_blobs.INTERVAL_SECONDS", 3600)
-    pause_scrubbers(monkeypatch)
+    """The store is lost before the retention's next interval."""
+    is_resumed = asyncio.Event()
+
+    async def sleep_after_pause(seconds):
+        await is_resumed.wait()
+        await asyncio.sleep(seconds)
+
+    monkeypatch.setattr(retained_blobs, "asyncio", types.SimpleNamespace(sleep=sleep_after_pause))
+    is_scrubbing = pause_scrubbers(monkeypatch)
     directory, backup = get_store_directory(access.store.url), select_store(access, tmp_path / "backup")
 
     async def scenario(servers):
         server = servers.get_leader()
         await servers.aggregators.commit_submission(build_steps_submission([0]))
         await asyncio.to_thread(back_up_run, access, backup.store)
-        await run_as_command(access, commit_round)
+        earlier_names = set(server._node.leader.chain.live_blobs)
+        await asyncio.to_thread(commit_round, Ledger(server._connection, RUN_ID))
+        added_names = server._node.leader.chain.live_blobs - earlier_names
         for index in range(3):
             await servers.store.call_ledger(Ledger.announce_next_run, str(index))
         election_count = server._election_count
         directory.rename(tmp_path / "lost")
         (tmp_path / "backup").rename(directory)
         await wait_for_condition(lambda: server._election_count > election_count)
+        assert server._node.lost_names == added_names
+        is_resumed.set()
+        await wait_for_condition(
+            lambda: all((directory / RUN_ID.hex() / name).exists() for name in added_names)
+        )
+        is_scrubbing.set()
+        await wait_for_condition(lambda: server.leadership and not server._node.lost_names)
+        assert await servers.aggregators.commit_submission(build_steps_submission([1])) == [build_receipt()]
         return await read_status(servers)
 
     assert run_with_servers(access, scenario, optimizers={}).lost_object_count == 0

@@ -23,6 +23,7 @@ async def write_blob(stores: StoreSet, content: bytes, position_index: int) -> s
         await stores.write_object(name, content)
     finally:
         renewals.cancel()
+    stores.observe_blob(name, content)
     return name
 
 

@@ -96,6 +96,8 @@ class StoreSet:
         self.majority_count = len(stores) // 2 + 1
         self.suspect_names: collections.deque[str] = collections.deque(maxlen=MAX_SUSPECT_COUNT)
         """Objects that a read or a listing has missed. The leader's scrubber checks them first."""
+        self.observe_blob: Callable[[str, bytes], None] = lambda name, content: None
+        """Gets each blob that this process has stored."""
         self._read_count = 0
 
     def is_majority(self, members: Collection[Member]) -> bool:
