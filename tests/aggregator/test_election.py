@@ -93,13 +93,14 @@ def test_pause_of_the_follower_is_no_evidence_against_the_leader():
     assert find_claim_time(lambda detector, now: TIP, interval_seconds=30) is None
 
 
-def test_leaders_that_fall_silent_after_one_entry_get_longer_terms_until_one_is_stable():
+def test_leaders_that_send_only_heartbeats_after_one_entry_get_longer_terms_until_one_is_stable():
     detector, now = FailureDetector(random.Random(0)), 0.0
 
     def measure_silence(epoch, answering_seconds=0):
         nonlocal now
         start_time = now + answering_seconds
         while not detector.should_claim(LogTip(str(epoch), "rival", epoch), "own", now := now + 0.1):
+            detector.record_heartbeat()
             if now < start_time:
                 detector.record_answer()
         return now - start_time
@@ -109,7 +110,6 @@ def test_leaders_that_fall_silent_after_one_entry_get_longer_terms_until_one_is_
     assert measure_silence(6, answering_seconds=12) < 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="short terms double the timeout for silence")
 def test_each_of_six_leaders_that_are_paused_in_succession_is_replaced_within_5_seconds():
     detector, now = FailureDetector(random.Random(0)), 0.0
     for epoch in range(6):

@@ -229,7 +229,8 @@ def test_share_of_a_silent_shard_moves_once_its_lease_has_expired(is_inherited):
         fleet.expire_leases(now)
         other.renew_lease(fleet, now)
         token_counts.append(other.shares.token_count)
-    assert token_counts == [0, 0, 0, 0, 1000, 1000]
+    # The shard admits steps for 4 s after a renewal began, which was before the election.
+    assert token_counts == [0, 0, 0, 1000 * is_inherited, 1000, 1000]
 
 
 def test_pause_of_the_leader_expires_no_lease():

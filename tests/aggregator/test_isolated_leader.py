@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import time
+from dataclasses import replace
 
 import pytest
 
 from splittune.aggregator.election import FailureDetector
 from splittune.commitlog import LogLeader
-from splittune.errors import StoreUnavailableError
+from splittune.errors import ModelError, StoreUnavailableError
 from splittune.ledger.client import Ledger
 from splittune.protocol import aggregation
 from splittune.protocol.aggregation import ShardReport
@@ -144,16 +145,55 @@ def test_shard_that_waits_for_a_slow_store_does_not_depose_the_leader(access, mo
     run_with_servers(access, scenario, 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="shards learn of followers only from the leader"
-)
 def test_follower_that_starts_during_the_partition_replaces_the_leader(access):
     async def scenario(servers):
         (leader,) = await servers.start_aggregators()
-        async with hold_lease(access, "a", 1) as (shard, _):
+        async with hold_lease(servers.access, "a", 1) as (shard, tracker):
             start_partition(shard, leader)
+            # A renewal in progress could still list the follower.
+            await wait_for_condition(lambda: not tracker.has_recent_view)
             servers.launch_aggregator()
-            await asyncio.sleep(OBSERVATION_SECONDS)
+            await wait_for_condition(lambda: tracker.has_recent_view)
             assert count_elections(servers) == 2
+
+    run_with_servers(replace(access, store=replace(access.store, lease_seconds=5)), scenario, 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="shards learn of followers only from the leader"
+)
+def test_shard_that_starts_during_the_partition_gets_another_leader(access):
+    async def scenario(servers):
+        leader = await start_leader_and_follower(servers)
+        async with LocalServers(access) as shard:
+            start_partition(shard, leader)
+            with contextlib.suppress(StoreUnavailableError):
+                await shard.leader.call_method(aggregation.RENEW_SHARD, None, OBSERVATION_SECONDS)
+            assert count_elections(servers) == 2
+
+    run_with_servers(access, scenario, 0)
+
+
+def test_leader_that_cannot_load_a_run_gives_way_only_once_a_shard_reaches_the_follower(access):
+    def refuse_run(header):
+        raise ModelError("the checkpoint is missing")
+
+    async def scenario(servers):
+        (leader,) = await servers.start_aggregators(load_run=refuse_run)
+        async with hold_lease(access, "a", 1) as (shard, _):
+            send_request = shard.leader.transport.send_request
+
+            async def send_to_leader(contact, *arguments, **keywords):
+                if contact != leader:
+                    raise StoreUnavailableError("no route to host")
+                return await send_request(contact, *arguments, **keywords)
+
+            shard.leader.transport.send_request = send_to_leader
+            leadership, follower = servers.get_leader().leadership, servers.launch_aggregator()
+            await wait_for_condition(lambda: follower._following.verified_contact)
+            await asyncio.sleep(3)
+            assert next(iter(servers.tasks)).leadership is leadership
+            shard.leader.transport.send_request = send_request
+            await wait_for_condition(lambda: leadership._has_better_follower)
 
     run_with_servers(access, scenario, 0)

@@ -154,3 +154,13 @@ def test_cool_down_waits_for_the_phones_of_a_lost_shard(tmp_path, phone_count):
             await wait_for_condition(lambda: run.has_ended)
 
     run_with_servers(create_access(tmp_path, lease_seconds=5), scenario, 0)
+
+
+def test_leader_that_is_cut_off_from_the_store_reports_that_it_is_a_standby(access, monkeypatch):
+    async def scenario(servers):
+        server = servers.get_leader()
+        await wait_for_condition(lambda: not server.collect_metrics()["is_standby"])
+        monkeypatch.setattr("splittune.commitlog.quorum.commit_object", lambda *_, **__: wait_forever())
+        await wait_for_condition(lambda: server.collect_metrics()["is_standby"])
+
+    run_with_servers(access, scenario)

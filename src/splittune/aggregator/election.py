@@ -31,6 +31,8 @@ class FailureDetector:
         self._tip: LogTip | None = None
         self._observation_time = 0.0
         self._silent_seconds = 0.0
+        self._unheard_seconds = 0.0
+        """The end of `_silent_seconds`, in which the leader has not even sent a heartbeat."""
         self._isolated_seconds = 0.0
         self._jitter_factor = 1.0
         self._failed_claim_count = 0
@@ -41,11 +43,15 @@ class FailureDetector:
         self._deposed_command_count = 0
         """Since a command last committed an entry. One with a slow path to the store claims again."""
         self._short_term_count = 0
-        """Consecutive leaders that were deposed early. The load that silenced one also meets the next."""
+        """Consecutive leaders that were deposed early. The load that slowed one also meets the next."""
+
+    def record_heartbeat(self) -> None:
+        """The leader's event loop runs, so the leader may only be overloaded."""
+        self._unheard_seconds = 0.0
 
     def record_answer(self, isolated_seconds: float = 0.0) -> None:
         """`isolated_seconds` runs from the leader's last contact with any shard to a shard's probe here."""
-        self._silent_seconds = 0.0
+        self._silent_seconds = self._unheard_seconds = 0.0
         self._isolated_seconds = isolated_seconds
         self._failed_claim_count = 0
 
@@ -57,8 +63,9 @@ class FailureDetector:
         step_seconds, self._observation_time = now - self._observation_time, now
         if previous == tip:
             self._silent_seconds += min(step_seconds, MAX_CLOCK_STEP_SECONDS)
+            self._unheard_seconds += min(step_seconds, MAX_CLOCK_STEP_SECONDS)
         else:
-            self._silent_seconds = 0.0
+            self._silent_seconds = self._unheard_seconds = 0.0
             self._jitter_factor = 1 + self._random.uniform(0, MAX_JITTER_FRACTION)
             if previous is None or previous.epoch != tip.epoch:
                 was_deposed = previous is not None and previous.address not in ("", self.gone_address)
@@ -85,6 +92,8 @@ class FailureDetector:
         # One answer justifies one claim, which may fail. Probes come only once a second, so need no jitter.
         is_isolated, self._isolated_seconds = self._isolated_seconds > timeout_seconds, 0.0
         is_silent = self._silent_seconds > timeout_seconds * self._jitter_factor
+        if tip.address and self._failed_claim_count <= 1:
+            is_silent |= self._unheard_seconds > SILENCE_TIMEOUT_SECONDS * self._jitter_factor
         if is_silent and not (tip.address or tip.has_entry):
             self._deposed_command_count = min(self._deposed_command_count + 1, MAX_TIMEOUT_DOUBLINGS)
         return is_isolated or is_silent

@@ -34,6 +34,8 @@ MAX_LISTED_LOAD_COUNT = 32
 """A renewal has the loads of this many shards, in rotation, so its size does not grow with the fleet."""
 MAX_CHANGE_COUNT = 4096
 MAX_FORMER_PROCESS_COUNT = 4096
+RENEWAL_TRANSIT_SECONDS = 1.0
+"""The part of a lease in which its shard no longer admits steps. An inherited one does without it."""
 
 
 class StoredLease(NamedTuple):
@@ -87,6 +89,8 @@ class Fleet:
         self._changed_ids = deque[str](maxlen=MAX_CHANGE_COUNT)
         """For each of the latest numbers, the shard whose lease, drain or set of runs changed."""
         self._aggregator_times: dict[AggregatorContact, float] = {}
+        self._listed_aggregators: Collection[AggregatorContact] | None = None
+        """Those in the last renewal of a lease, unless the last lease was released."""
         self._writers: set[AggregatorContact] = set()
         self._shard_request_count = 0
         """Of those in progress. A slow store delays them, and is no silence of the shards."""
@@ -171,6 +175,7 @@ class Fleet:
             lease=lease, lease_number=lease_number, process_id=process_id, renewal_time=self._time
         )
         if is_inherited:
+            self._members[lease.shard_id].renewal_time -= RENEWAL_TRANSIT_SECONDS
             self._unreported_ids.add(lease.shard_id)
 
     def retire_process(self, shard_id: str, *, has_released: bool) -> None:
@@ -180,6 +185,8 @@ class Fleet:
             if len(self._former_processes) > MAX_FORMER_PROCESS_COUNT:
                 del self._former_processes[next(iter(self._former_processes))]
         self.remove_shard(shard_id)
+        if has_released and not self._members:
+            self._listed_aggregators = None
 
     def remove_shard(self, shard_id: str) -> None:
         if member := self._members.pop(shard_id, None):
@@ -199,6 +206,11 @@ class Fleet:
         self._advance_clock(now)
         self._aggregator_times[contact] = self._time
         (self._writers.add if is_writing else self._writers.discard)(contact)
+
+    def is_unknown_to_lost_shards(self, contact: AggregatorContact) -> bool:
+        """If the shards are only cut off from this leader, they cannot tell that follower."""
+        listed = self._listed_aggregators
+        return not self._members and listed is not None and contact not in listed
 
     def count_writers(self) -> int:
         """Count the followers that commit submissions."""
@@ -254,6 +266,7 @@ class Fleet:
         ):
             self._record_change(shard_id)
         member.report, member.renewal_time = report, self._time
+        self._listed_aggregators = self.list_aggregators()
         self._unreported_ids.discard(shard_id)
         for run_id, run in report.runs.items():
             added_bytes = run.keyframe_total_bytes - previous_runs.get(run_id, run).keyframe_total_bytes

@@ -58,8 +58,12 @@ class Following:
 
     async def _follow_log(self, node: LedgerNode, own_address: str) -> None:
         while not self._detector.should_claim(node.follower.tip, own_address, time.monotonic()):
+            start_time = asyncio.get_running_loop().time()
             await asyncio.sleep(POLL_SECONDS)
             await node.catch_up()
+            address, transport = node.follower.tip.address, self._leader.transport
+            if address and transport.get_receive_time(aggregation.decode_address(address)) >= start_time:
+                self._detector.record_heartbeat()
 
     async def _renew_periodically(self, node: LedgerNode, own_contact: AggregatorContact) -> NoReturn:
         while True:
@@ -88,7 +92,8 @@ class Following:
         self.contact_time, self.other_writer_count = time.monotonic(), renewal.other_writer_count
         # The reply's latency makes the estimate later, which delays a claim but cannot cause one.
         shard_contact_time = self.contact_time - renewal.shard_silence_seconds
-        self._detector.record_answer(isolated_seconds=self.refused_probe_time - shard_contact_time)
+        probe_time = self.contact_time if renewal.is_unknown_to_lost_shards else self.refused_probe_time
+        self._detector.record_answer(isolated_seconds=probe_time - shard_contact_time)
 
 
 async def _wait_for_other_claim(node: LedgerNode, address: str) -> None:

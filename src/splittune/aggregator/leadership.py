@@ -36,6 +36,8 @@ from splittune.rpc.watermark import LedgerPosition, Watermark
 TICK_SECONDS = 0.25
 MAX_RENEWAL_GAP_SECONDS = 1.5
 """A shard renews its lease more often than this."""
+MAX_PING_GAP_SECONDS = 2.0
+"""A follower that no shard has reached for longer gets the log only after a shard's next ping."""
 LEASE_KEY_PREFIX = "lease/"
 
 logger = logging.getLogger(__name__)
@@ -61,6 +63,7 @@ class Leadership:
         """`has_rival` is set if another aggregator has deposed this one, and may be unable to reach it."""
         self._has_rival = has_rival
         self._has_better_follower = False
+        self._election_time = time.monotonic()
         self.contact_time = time.monotonic()
         """When the store last confirmed this leader."""
         self.fleet = Fleet(lease_seconds, time.monotonic())
@@ -314,13 +317,20 @@ class Leadership:
         self, state: LedgerState, report: aggregation.AggregatorReport
     ) -> AggregatorRenewal:
         self.fleet.renew_aggregator(report.contact, time.monotonic(), is_writing=report.is_writing)
-        # A follower that lacks another run would only hand the log back.
+        # A follower that lacks another run, or that no shard reaches, would only hand the log back.
         served = [run.served for run in self._runs if not _has_ended(state, run.served.run_id)]
-        self._has_better_follower |= report.loaded_run_ids >= {item.run_id for item in served} and any(
-            item.has_failed and not item.create_committers.done() for item in served
+        max_silence_seconds = min(time.monotonic() - self._election_time, MAX_PING_GAP_SECONDS)
+        self._has_better_follower |= (
+            any(item.has_failed and not item.create_committers.done() for item in served)
+            and report.loaded_run_ids >= {item.run_id for item in served}
+            and (report.shard_silence_seconds < max_silence_seconds or not self.fleet.list_shards())
         )
         writer_count = self.fleet.count_writers() - report.is_writing + bool(self._count_busy_runs())
-        return AggregatorRenewal(writer_count, self.fleet.get_shard_silence_seconds())
+        return AggregatorRenewal(
+            writer_count,
+            self.fleet.get_shard_silence_seconds(),
+            self.fleet.is_unknown_to_lost_shards(report.contact),
+        )
 
     def _save_lease(self, state: LedgerState, shard_id: str) -> None:
         """Make the ledger agree with the fleet."""

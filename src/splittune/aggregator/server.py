@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import random
 import time
 from dataclasses import dataclass
@@ -93,6 +94,7 @@ class AggregatorServer:
         """What this process had committed when it found the store replaced, until the log loads again."""
         self._stall_timeout_seconds = MIN_STALL_TIMEOUT_SECONDS
         self._election_count = 0
+        self._shard_request_time = -math.inf
 
     @property
     def _node(self) -> LedgerNode:
@@ -117,7 +119,8 @@ class AggregatorServer:
             "demand_phones": leadership.fleet.count_phones() if leadership else 0,
             "elections_won_total": self._election_count,
             "failed_deletions_total": leader.failed_deletion_count if (leader := self._node.leader) else 0,
-            "is_standby": float(leadership is None),
+            # A leader that is cut off from the store cannot learn of its successor.
+            "is_standby": float(leadership is None or not self.has_store_contact()),
             "store_contact": float(self.has_store_contact()),
             "store_damaged": float(self._loss is not None or has_lost_object),
         }
@@ -246,7 +249,8 @@ class AggregatorServer:
 
     def _build_report(self, contact: AggregatorContact) -> AggregatorReport:
         loaded_ids = frozenset(run_id for run_id, run in self._runs.items() if run.create_committers.done())
-        return AggregatorReport(contact, loaded_ids, is_writing=bool(self._count_busy_runs()))
+        silence_seconds = time.monotonic() - self._shard_request_time
+        return AggregatorReport(contact, loaded_ids, bool(self._count_busy_runs()), silence_seconds)
 
     def _drop_runs(self, run_ids: set[bytes]) -> None:
         for run_id in run_ids:
@@ -272,6 +276,10 @@ class AggregatorServer:
     async def _handle_request(
         self, path: str, body: bytes, position: LedgerPosition | None, is_from_shard: bool
     ) -> tuple[bytes, LedgerPosition | None]:
+        if is_from_shard:
+            self._shard_request_time = time.monotonic()
+        if path == aggregation.PING_PATH:
+            return b"", None
         if path == aggregation.CONFIRM_LEADERSHIP.path:
             # Every shard probes during an election, and fast refusals would take the time that it needs.
             try:

@@ -1,5 +1,6 @@
 """The MessagePack messages that aggregators answer (docs/reference/ledger.md)."""
 
+import math
 from dataclasses import dataclass
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -21,6 +22,8 @@ from splittune.ledger.vectors import decode_compact_vector, encode_compact_vecto
 
 COMMIT_PATH = "/v4/commit"
 VERSION_PATH = "/v4/version"
+PING_PATH = "/v4/ping"
+"""Tells any aggregator that a shard reaches it, and opens the connection for an election."""
 LEDGER_PATH = "/v4/ledger/"
 """The name of an operation of the ledger follows."""
 VERSION_WAIT_SECONDS = 1.0
@@ -134,6 +137,8 @@ class AggregatorReport(msgspec.Struct, frozen=True):
     """Those whose rounds it could compute."""
     is_writing: bool = False
     """Whether it has recently committed a submission."""
+    shard_silence_seconds: float = math.inf
+    """Since a shard's last request to it."""
 
 
 class AggregatorRenewal(msgspec.Struct, frozen=True):
@@ -141,6 +146,8 @@ class AggregatorRenewal(msgspec.Struct, frozen=True):
     """Of the other aggregators with `is_writing`."""
     shard_silence_seconds: float
     """Since the leader's election, or since it last handled a shard's request that no follower answers."""
+    is_unknown_to_lost_shards: bool = False
+    """Whether the last leases have expired before any shard could learn of this follower."""
 
 
 @dataclass(frozen=True)

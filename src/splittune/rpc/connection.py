@@ -5,6 +5,7 @@ import errno
 import functools
 import hashlib
 import itertools
+import math
 import ssl
 import urllib.parse
 from collections.abc import Callable
@@ -38,6 +39,8 @@ class ClientConnection(FrameProtocol):
         super().__init__()
         self.silent_seconds = 0.0
         """For how long the server has owed a frame. It counts ticks, so this process's pauses do not add."""
+        self.receive_time = -math.inf
+        """On the event loop's clock."""
         self._contact = contact
         self._timeout_seconds = timeout_seconds
         self._on_close = on_close
@@ -66,7 +69,7 @@ class ClientConnection(FrameProtocol):
                 self.send_frame(request_id)
 
     def data_received(self, data: bytes) -> None:
-        self.silent_seconds, self._has_sent_last = 0.0, False
+        self.silent_seconds, self.receive_time, self._has_sent_last = 0.0, self._loop.time(), False
         super().data_received(data)
 
     def receive_frame(self, request_id: int, head: bytearray, body: bytes) -> None:

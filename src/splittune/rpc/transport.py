@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 
 import msgspec
 
@@ -73,6 +74,11 @@ class Transport:
         """Return for how long requests to `path` have had neither a reply nor a heartbeat."""
         connection = self._connections.get((contact, _CHANNEL_INDICES.get(path, 0)))
         return connection.silent_seconds if connection else 0.0
+
+    def get_receive_time(self, contact: AggregatorContact) -> float:
+        """Return the event loop's time of the last reply or heartbeat on the connection for renewals."""
+        connection = self._connections.get((contact, 0))
+        return connection.receive_time if connection else -math.inf
 
     async def call_method(
         self, contact: AggregatorContact, method: Method[Request, Reply], request: Request

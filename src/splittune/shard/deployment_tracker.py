@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import random
 import time
 from collections.abc import Callable, Mapping
 from typing import NoReturn
@@ -14,8 +15,10 @@ from splittune.errors import (
     LedgerRollbackError,
     RefusalCode,
     RefusalError,
+    SplittuneError,
     StoreUnavailableError,
 )
+from splittune.futures import run_until_first_ends
 from splittune.ledger.client import Ledger
 from splittune.ledger.operations.deployment import halt_generation
 from splittune.ledger.records import DeploymentView, RunView
@@ -35,6 +38,7 @@ MAX_FLEET_REFRESHES_PER_SECOND = 200
 MIN_REFRESH_SECONDS = 0.02
 """Between two renewals that `refresh_view` requests."""
 MAX_VIEW_AGE_SECONDS = 4.0
+PING_INTERVAL_SECONDS = 1.0
 REVOCATION_PAGE_SIZE = 10_000
 
 logger = logging.getLogger(__name__)
@@ -143,6 +147,23 @@ class DeploymentTracker:
         raise RefusalError(RefusalCode.LEDGER_ROLLBACK, reason)
 
     async def hold_lease(
+        self, build_report: Callable[[], ShardReport], on_renewal: Callable[[ShardReport, Renewal], None]
+    ) -> None:
+        """Run until cancelled."""
+        await run_until_first_ends(self._renew_periodically(build_report, on_renewal), self._ping_followers())
+
+    async def _ping_followers(self) -> NoReturn:
+        leader, index = self.store.leader, random.getrandbits(16)
+        while True:
+            await asyncio.sleep(PING_INTERVAL_SECONDS)
+            if followers := leader.aggregators[1:]:
+                contact = followers[(index := index + 1) % len(followers)]
+                with contextlib.suppress(SplittuneError):
+                    await leader.transport.send_request(
+                        contact, aggregation.PING_PATH, b"", exchanges_watermarks=False
+                    )
+
+    async def _renew_periodically(
         self, build_report: Callable[[], ShardReport], on_renewal: Callable[[ShardReport, Renewal], None]
     ) -> NoReturn:
         has_failed = False
