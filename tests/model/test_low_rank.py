@@ -1,11 +1,14 @@
+import dataclasses
+
 import numpy as np
 import pytest
 import torch
 
 from splittune.config.model import ComputeSettings
-from splittune.model.backend import Backend, select_backend
+from splittune.model.backend import select_backend
 from splittune.model.batch import build_token_batch
 from splittune.model.head import OutputHead
+from splittune.model.linear import FrozenLinear
 from splittune.model.loss import list_labels
 from splittune.model.low_rank import factor_rows
 from splittune.model.phone.head import PhoneHead
@@ -62,17 +65,28 @@ def test_phone_head_is_exact_for_factored_rows(checkpoint_and_weight, thread_cou
     np.testing.assert_allclose(gradient, hidden.grad, atol=1e-4 * abs(gradient).max())
 
 
-def test_sampled_head_estimates_the_expected_rows_of_factored_rows(checkpoint_and_weight):
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+def test_sampled_head_estimates_the_expected_rows_of_factored_rows(
+    checkpoint_and_weight, monkeypatch, precision
+):
     checkpoint, weight = checkpoint_and_weight
-    exact = select_backend(ComputeSettings(precision="float32"))
-    backend = Backend(
-        exact.device, torch.float32, exact.uses_onednn, exact.packs_weights, samples_softmax=True
-    )
+    backend = dataclasses.replace(select_backend(ComputeSettings(precision=precision)), samples_softmax=True)
     hidden = torch.from_numpy(8 * draw_rows(200, 20))
     assert factor_rows(hidden.numpy())
 
-    rows = OutputHead(checkpoint, backend).compute_expected_rows(hidden)
+    head = OutputHead(checkpoint, backend)
+    row_counts, forward = [], FrozenLinear.forward
 
+    def record_product(linear, inputs):
+        outputs = forward(linear, inputs)
+        row_counts.extend([min(outputs.shape)] if inputs.shape[1] == HIDDEN_SIZE else [])
+        return outputs
+
+    monkeypatch.setattr(FrozenLinear, "forward", record_product)
+
+    rows = head.compute_expected_rows(hidden)
+
+    assert max(row_counts) < 30, "the weight was multiplied by more than the basis"
     expected = (hidden @ weight.T).softmax(1) @ weight
     variance_bound = weight.square().sum(1).mean() / SAMPLE_COUNT
     assert (rows - expected).square().sum(1).mean() < variance_bound < 0.1 * expected.var(0).sum()

@@ -1,6 +1,7 @@
 """The frozen output head and its cross-entropy loss."""
 
 import copy
+import dataclasses
 import functools
 import math
 import random
@@ -37,6 +38,8 @@ _MAX_UNSHIFTED_LOGIT = 80
 """float32 and bfloat16 overflow at exp(88.7). The rest of the range is for the weight's entries."""
 _LOAD_ROW_COUNT = 1024
 _ENTROPY_ROW_COUNT = 32
+_MIN_FACTORED_ROW_COUNT = 128
+"""Of a bfloat16 head. Converting its weight takes about as long as a product with so many rows."""
 _MIN_NORM = 1e-8
 _SAMPLED_TILE_TOKEN_COUNT = 3072
 _MIN_SAMPLED_SIZE = 1 << 22
@@ -288,11 +291,29 @@ class OutputHead:
                 else tiles[start].forward(operand)
             )
         # One basis for several steps would let one step's values change another's result.
-        is_factored = not allows_int8 and operand.dtype is torch.float32 and len(step_rows) <= 1
+        is_factored = not allows_int8 and len(step_rows) <= 1 and self._gains_from_factors(len(hidden))
         if is_factored and (factors := factor_rows(hidden.numpy())):
             coefficients, basis = map(torch.from_numpy, factors)
-            return lambda start: coefficients @ tiles[start].forward(basis)
+            if operand.dtype is torch.float32:
+                return lambda start: coefficients @ tiles[start].forward(basis)
+            return functools.partial(self._multiply_factors, coefficients, basis)
         return lambda start: tiles[start].forward(operand)
+
+    def _gains_from_factors(self, row_count: int) -> bool:
+        is_mixed = isinstance(self._tiles[0], _MixedTile)
+        return self._backend.matrix_dtype is torch.float32 or (
+            row_count >= _MIN_FACTORED_ROW_COUNT and not is_mixed
+        )
+
+    def _multiply_factors(
+        self, coefficients: torch.Tensor, basis: torch.Tensor, first_token_id: int
+    ) -> torch.Tensor:
+        """Return a tile's logits in float32, since all rows would share the rounding errors of the basis."""
+        assert self._sampled_weight is not None
+        backend = dataclasses.replace(self._backend, matrix_dtype=torch.float32, packs_weights=False)
+        weight = self._sampled_weight[first_token_id : first_token_id + self._tile_starts.step]
+        basis_logits = FrozenLinear(basis, None, backend, is_forward_only=True).forward(weight.float())
+        return FrozenLinear(basis_logits, None, backend, is_forward_only=True).forward(coefficients)
 
     def _sample_vocabulary(
         self,

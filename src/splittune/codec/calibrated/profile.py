@@ -76,7 +76,9 @@ def parse_profile(data: bytes, hidden_size: int, products: Products = NUMPY_PROD
         values = np.frombuffer(sections[2 * kind], "<f4").astype(np.float32)
         vectors = values[2:].reshape(-1, hidden_size)
         # The error bound is checked on the synthesized cut activation, so both sides must agree on it.
-        synthesis_products = products.require_float32() if kind == TensorKind.CUT_ACTIVATION else products
+        # Rounding would give the hidden state full rank, and `factor_rows` could not shorten the head.
+        is_exact = kind in (TensorKind.CUT_ACTIVATION, TensorKind.FINAL_HIDDEN)
+        synthesis_products = products.require_float32() if is_exact else products
         bases[kind] = TensorBasis(
             name=kind.name.lower(),
             means=vectors[:2],
