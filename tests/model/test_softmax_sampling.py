@@ -67,8 +67,11 @@ def test_errors_of_the_same_row_in_different_steps_average_out(checkpoint_and_we
     assert compute_relative_error(estimates.mean(0), expected_rows) < single_error / 8
 
 
-def test_errors_of_equal_rows_in_one_step_average_out(checkpoint_and_weight):
-    checkpoint, _ = checkpoint_and_weight
+@pytest.mark.parametrize("is_factored", [False, True])
+def test_errors_of_equal_rows_in_one_step_average_out(checkpoint_and_weight, monkeypatch, is_factored):
+    checkpoint, weight = checkpoint_and_weight
+    if not is_factored:
+        monkeypatch.setattr("splittune.model.head.factor_rows", lambda rows: None)
     # A large value, as GPT-2's hidden states have, would make the int8 step of its row coarse.
     distinct_rows = draw_hidden(2, scale=1).index_put_((torch.arange(2),) * 2, torch.tensor(150.0))
     hidden = distinct_rows.bfloat16().float().repeat_interleave(300, dim=0)
@@ -76,6 +79,11 @@ def test_errors_of_equal_rows_in_one_step_average_out(checkpoint_and_weight):
     rows = create_head(checkpoint).compute_expected_rows(hidden)
 
     expected_rows = create_head(checkpoint, "auto").compute_expected_rows(hidden)
+    if is_factored:
+        # Only the weight is rounded. The dense head also rounds its logits.
+        dtype = select_backend(ComputeSettings()).matrix_dtype
+        centered = (weight - weight.mean(0)).to(dtype).float()
+        expected_rows = (hidden @ centered.T).softmax(1) @ centered + weight.mean(0)
     assert compute_relative_error(rows.mean(0), expected_rows.mean(0)) < 0.006
 
 
