@@ -1,4 +1,6 @@
 import multiprocessing
+import os
+import random
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
@@ -124,3 +126,18 @@ def test_resident_bytes_include_the_workers(tmp_path):
             return harness.read_metrics(0)[-1]["resident_bytes"] >= shard.memory_info().rss + worker_bytes
 
         wait_until(includes_workers)
+
+
+def test_shard_with_one_core_trains_without_child_processes(tmp_path):
+    with start_harness(tmp_path, {}) as harness:
+        harness.stop_shard(0)
+        cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, [random.choice(sorted(cores))])
+        try:
+            harness.start_shard(0)
+        finally:
+            os.sched_setaffinity(0, cores)
+
+        assert harness.train_phone(0, create_messages(30)).is_finished
+
+        assert not psutil.Process(harness.cluster.processes["shard-0"].pid).children()

@@ -64,14 +64,19 @@ class ShardOptions:
         return self.settings.gradient_part_count or self.thread_count
 
     @property
+    def uses_child_processes(self) -> bool:
+        """On one core they would add only copies and context switches (journal/narrow-passes.md)."""
+        return count_usable_cores() > 1
+
+    @property
     def pass_process_count(self) -> int:
         core_count = self.worker_count * max(self.thread_count, self.gradient_core_count)
-        return 0 if self.uses_gpu else min(core_count, count_usable_cores())
+        return min(core_count, count_usable_cores()) if self.uses_child_processes and not self.uses_gpu else 0
 
     @property
     def coder_process_count(self) -> int:
         """On a CPU, coding takes less time than the passes do."""
-        core_count = count_usable_cores()
+        core_count = count_usable_cores() if self.uses_child_processes else 0
         return min(
             self.worker_count * self.pass_batch_count, core_count if self.uses_gpu else (core_count + 1) // 2
         )

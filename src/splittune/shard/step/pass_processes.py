@@ -24,8 +24,8 @@ MIN_CORE_ROW_COUNT = 64
 class PassProcesses:
     """Stateless children that share the weights of `model`. Thread-safe. Construct it before any thread.
 
-    The calling thread computes what no child can: on a GPU, whose context does not survive a fork, for a
-    phone package that was loaded after the fork, and once all children have exited.
+    The calling thread computes without children: on one core, on a GPU, whose context does not survive a
+    fork, for a phone package that was loaded after the fork, and once all children have exited.
     """
 
     def __init__(self, model: PassModel, process_count: int) -> None:
