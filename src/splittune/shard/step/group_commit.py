@@ -17,7 +17,6 @@ from splittune.protocol.refusals import REFUSAL_RULES
 
 logger = logging.getLogger(__name__)
 
-MAX_COMMIT_COUNT = 3
 MAX_PENDING_UPDATE_COUNT = 1024
 MAX_PENDING_BYTES = 2**30
 RETRY_SECONDS = 1.0
@@ -50,7 +49,7 @@ class GroupCommitter:
         self._queued: dict[asyncio.Future[Outcome], AnyUpdate] = {}
         self._committing: dict[asyncio.Future[Outcome], AnyUpdate] = {}
         self._pending_bytes = 0
-        self._pipeline = CommitPipeline(MAX_COMMIT_COUNT)
+        self._pipeline = CommitPipeline()
         self._is_stopped = False
         self._is_store_available = True
         self._failure_time = -math.inf
@@ -89,7 +88,7 @@ class GroupCommitter:
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         self._queued[future] = update
         self._pending_bytes += update.gradient.nbytes
-        self._pipeline.announce_work()
+        self._pipeline.announce_work(update.gradient.nbytes)
         try:
             async with asyncio.timeout(self.timeout_seconds):
                 outcome = await future
