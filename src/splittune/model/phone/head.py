@@ -9,7 +9,7 @@ import numpy as np
 from splittune.model.batch import TokenBatch
 from splittune.model.loss import list_labels, subtract_label_terms
 from splittune.model.low_rank import RowFactors, factor_rows
-from splittune.model.phone.kernels import exponentiate_rows
+from splittune.model.phone.kernels import extend_softmax
 from splittune.model.phone.matrices import MatrixOptions, TiledMatrix, Tiles
 from splittune.model.phone.tiles import Operand
 from splittune.model.tensor_files import RowSource
@@ -77,10 +77,6 @@ def _sum_exponentials(
         tile.store_products(operand, logits, columns)
         if row_factors:
             logits = row_factors.coefficients @ logits
-        previous_maxima, maxima = maxima, np.maximum(maxima, logits.max(1))
-        factors = np.exp(previous_maxima - maxima)
-        totals = totals * factors + exponentiate_rows(logits, maxima)
-        rescaled_rows = np.flatnonzero(factors != 1)
-        row_sums[rescaled_rows] *= factors[rescaled_rows, None]
+        extend_softmax(logits, maxima, totals, row_sums)
         tile.add_combinations(logits, columns, row_sums)
     return _SoftmaxSums(maxima, totals, row_sums)

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from splittune.kernels.compilation import compile_kernel, export_kernel
-from splittune.kernels.signatures import Float32Matrix, Float32Vector
+from splittune.kernels.signatures import Float32Cube, Float32Matrix, Float32Vector
 
 ACTIVATION_NAMES = ("gelu", "gelu_tanh", "silu")
 _F = np.float32
@@ -74,15 +74,119 @@ def apply_activation(kind: int, values: Float32Vector, gradient: Float32Vector |
             _store_activation(values, gradient, index, gate, slope)
 
 
-@export_kernel(fastmath={"contract", "reassoc"})
-def exponentiate_rows(rows: Float32Matrix, maxima: Float32Vector) -> Float32Vector:
+@compile_kernel(inline="always")
+def _order_bits(bits: np.int32) -> np.int32:
+    """Map a float's bits to an integer of the same order, or back."""
+    return np.int32(bits ^ ((bits >> 31) & 0x7FFFFFFF))
+
+
+@compile_kernel(inline="always")
+def _find_maximum(values: np.ndarray, initial: np.float32) -> np.float32:
+    """Compare integers, since LLVM vectorizes no maximum of floats that may be NaN."""
+    maximum = _order_bits(_F(initial).view(np.int32))
+    for index in range(len(values)):
+        maximum = np.int32(max(maximum, _order_bits(_F(values[index]).view(np.int32))))
+    return _order_bits(maximum).view(np.float32)
+
+
+@compile_kernel(fastmath={"contract", "reassoc"})
+def _exponentiate_row(row: np.ndarray, maximum: np.float32) -> np.float32:
+    """Replace `row` by `exp(row - maximum)`, and return its sum."""
+    total = _F(0)
+    for index in range(len(row)):
+        exponential = _compute_exponential(row[index] - maximum)
+        row[index] = exponential
+        total += exponential
+    return total
+
+
+@compile_kernel()
+def exponentiate_rows(rows: np.ndarray, maxima: np.ndarray) -> np.ndarray:
     """Replace each row by `exp(row - maximum)`, and return the rows' sums."""
     totals = np.empty(len(rows), np.float32)
     for row_index in range(len(rows)):
-        row, maximum, total = rows[row_index], maxima[row_index], _F(0)
-        for index in range(len(row)):
-            exponential = _compute_exponential(row[index] - maximum)
-            row[index] = exponential
-            total += exponential
-        totals[row_index] = total
+        totals[row_index] = _exponentiate_row(rows[row_index], maxima[row_index])
     return totals
+
+
+@export_kernel()
+def extend_softmax(
+    logits: Float32Matrix, maxima: Float32Vector, totals: Float32Vector, row_sums: Float32Matrix
+) -> None:
+    """Replace each row of `logits` by `exp(row - maximum)`, and add its sum to `totals`.
+
+    Where `logits` raise a row's maximum, its entries of `totals` and `row_sums` are rescaled first.
+    """
+    for row_index in range(len(logits)):
+        maximum = _find_maximum(logits[row_index], maxima[row_index])
+        if maximum != maxima[row_index]:
+            factor = _compute_exponential(maxima[row_index] - maximum)
+            maxima[row_index] = maximum
+            totals[row_index] *= factor
+            for index in range(row_sums.shape[1]):
+                row_sums[row_index, index] *= factor
+        totals[row_index] += _exponentiate_row(logits[row_index], maximum)
+
+
+@export_kernel()
+def apply_masked_softmax(scores: Float32Cube, mask: Float32Cube, scale: float) -> None:
+    """In place. `scores` is [bin, head * slot, slot], and `mask`, which is added, is [bin, slot, slot]."""
+    bin_count, row_count, width = scores.shape
+    for bin_index in range(bin_count):
+        for row_index in range(row_count):
+            row, mask_row = scores[bin_index, row_index], mask[bin_index, row_index % width]
+            for index in range(width):
+                row[index] = row[index] * _F(scale) + mask_row[index]
+            factor = _F(1) / _exponentiate_row(row, _find_maximum(row, _F(-np.inf)))
+            for index in range(width):
+                row[index] *= factor
+
+
+@compile_kernel(fastmath={"contract", "reassoc"})
+def _compute_mean_product(left: np.ndarray, right: np.ndarray | None) -> np.float32:
+    total = _F(0)
+    for index in range(len(left)):
+        total += left[index] if right is None else left[index] * right[index]
+    return total / _F(len(left))
+
+
+@export_kernel()
+def normalize_rows(
+    rows: Float32Matrix, weight: Float32Vector, bias: Float32Vector, is_centered: bool, epsilon: float
+) -> tuple[Float32Matrix, Float32Matrix, Float32Vector]:
+    """Return a norm's output, its rows before `weight` and `bias`, and the scale of each row."""
+    output, normalized = np.empty_like(rows), np.empty_like(rows)
+    scales = np.empty(len(rows), np.float32)
+    for row_index in range(len(rows)):
+        row, result = rows[row_index], normalized[row_index]
+        mean = _compute_mean_product(row, None) if is_centered else _F(0)
+        for index in range(len(row)):
+            result[index] = row[index] - mean
+        scale = scales[row_index] = _F(1) / np.sqrt(_compute_mean_product(result, result) + _F(epsilon))
+        for index in range(len(row)):
+            result[index] *= scale
+            output[row_index, index] = result[index] * weight[index] + bias[index]
+    return output, normalized, scales
+
+
+@export_kernel()
+def backpropagate_norm(
+    gradient: Float32Matrix,
+    weight: Float32Vector,
+    is_centered: bool,
+    normalized: Float32Matrix,
+    scales: Float32Vector,
+) -> Float32Matrix:
+    """Return the gradient at the input of `normalize_rows`, given its last two results."""
+    results = np.empty_like(gradient)
+    for row_index in range(len(gradient)):
+        row, result, scale = normalized[row_index], results[row_index], scales[row_index]
+        for index in range(len(row)):
+            result[index] = gradient[row_index, index] * weight[index]
+        mean = _compute_mean_product(result, None) if is_centered else _F(0)
+        for index in range(len(row)):
+            result[index] -= mean
+        projection = _compute_mean_product(result, row)
+        for index in range(len(row)):
+            result[index] = (result[index] - row[index] * projection) * scale
+    return results

@@ -15,6 +15,9 @@ from splittune.model.tensor_files import RowSource
 from splittune.threads import start_thread
 
 _MAX_TILE_ROW_COUNT = 1024
+_MIN_NARROW_TILE_ROW_COUNT = 256
+_MAX_TILE_ASPECT_RATIO = 8
+"""Rows over columns. The products with a taller tile would not fit the cache."""
 _MIN_THREAD_ROW_COUNT = 256
 _MAX_FLOAT_TILE_VALUE_COUNT = 1 << 20
 _MAX_BYTE_TILE_VALUE_COUNT = 1 << 21
@@ -123,7 +126,9 @@ def _plan_tiles(
 
     def split_rows(indices: np.ndarray, max_value_count: int) -> list[np.ndarray]:
         thread_row_count = round_up(len(indices) // options.thread_count + 1, _MIN_THREAD_ROW_COUNT)
-        step = max(1, min(_MAX_TILE_ROW_COUNT, max_value_count // source.shape[1], thread_row_count))
+        narrow_row_count = max(_MIN_NARROW_TILE_ROW_COUNT, _MAX_TILE_ASPECT_RATIO * source.shape[1])
+        row_counts = (max_value_count // source.shape[1], thread_row_count, narrow_row_count)
+        step = max(1, min(_MAX_TILE_ROW_COUNT, *row_counts))
         return [indices[start : start + step] for start in range(0, len(indices), step)]
 
     rounds_rows = options.uses_bytes and min(source.shape) >= _MIN_BYTE_PRODUCT_SIZE

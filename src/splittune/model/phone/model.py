@@ -49,6 +49,9 @@ class NumpyPhoneModel:
         # Where numba compiles the kernels, no step must wait for that.
         row = self._token_rows.read_rows(np.zeros(1, np.int64))
         self._operations.backpropagate_activation(self._operations.apply_activation(row), row)
+        self._operations.apply_norm(row, row[0], None)[1](row)
+        scores = np.zeros((1, 1, 1, 1), np.float32)
+        self._operations.apply_softmax(scores, scores, 1.0)
         self.head.load_kernels(row)
 
     @np.errstate(all="ignore")

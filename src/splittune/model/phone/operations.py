@@ -7,11 +7,12 @@ from typing import Any
 import numpy as np
 
 from splittune.model.operations import Backward, Linear
-from splittune.model.phone.kernels import ACTIVATION_NAMES, apply_activation, exponentiate_rows
+from splittune.model.phone import kernels
 from splittune.model.phone.matrices import MatrixOptions, TiledLinear, TiledMatrix
 from splittune.model.tensor_files import TensorFiles
 
-_CHUNK_ROW_COUNT = 64
+_MIN_CHUNK_ROW_COUNT = 64
+_CHUNK_VALUE_COUNT = 1 << 16
 """NumPy cannot add a product to an array, so the temporary product must fit the cache."""
 
 
@@ -25,7 +26,7 @@ class NumpyOperations:
         self.rounds_operands = options.uses_bytes
         self._weights = weights
         self._options = options
-        self._activation_kind = ACTIVATION_NAMES.index(self.architecture.activation)
+        self._activation_kind = kernels.ACTIVATION_NAMES.index(self.architecture.activation)
 
     def require_float32(self) -> "NumpyOperations":
         return NumpyOperations(self._weights, dataclasses.replace(self._options, uses_bytes=False))
@@ -66,8 +67,9 @@ class NumpyOperations:
         matrix[:, indices] = values
 
     def add_product(self, base: np.ndarray, left: np.ndarray, right: np.ndarray) -> np.ndarray:
-        for start in range(0, len(base), _CHUNK_ROW_COUNT):
-            base[start : start + _CHUNK_ROW_COUNT] += left[start : start + _CHUNK_ROW_COUNT] @ right
+        row_count = max(_MIN_CHUNK_ROW_COUNT, _CHUNK_VALUE_COUNT // base.shape[1])
+        for start in range(0, len(base), row_count):
+            base[start : start + row_count] += left[start : start + row_count] @ right
         return base
 
     def store_product(self, output: np.ndarray, left: np.ndarray, right: np.ndarray, scale: float) -> None:
@@ -75,10 +77,7 @@ class NumpyOperations:
         output *= scale
 
     def apply_softmax(self, scores: np.ndarray, mask: np.ndarray, scale: float) -> None:
-        scores *= scale
-        scores += mask
-        rows = scores.reshape(-1, scores.shape[-1])
-        rows /= exponentiate_rows(rows, rows.max(1))[:, None]
+        kernels.apply_masked_softmax(scores.reshape(len(scores), -1, scores.shape[-1]), mask[:, 0], scale)
 
     def backpropagate_softmax(self, gradient: np.ndarray, weights: np.ndarray) -> np.ndarray:
         gradient -= np.vecdot(gradient, weights)[..., None]
@@ -87,30 +86,24 @@ class NumpyOperations:
 
     def apply_activation(self, values: np.ndarray, may_overwrite: bool = False) -> np.ndarray:
         results = values if may_overwrite else values.copy()
-        apply_activation(self._activation_kind, results.ravel(), None)
+        kernels.apply_activation(self._activation_kind, results.ravel(), None)
         return results
 
     def backpropagate_activation(self, gradient: np.ndarray, values: np.ndarray) -> np.ndarray:
-        apply_activation(self._activation_kind, values.ravel(), gradient.ravel())
+        kernels.apply_activation(self._activation_kind, values.ravel(), gradient.ravel())
         return gradient
 
     def apply_norm(
         self, hidden: np.ndarray, weight: np.ndarray, bias: np.ndarray | None
     ) -> tuple[np.ndarray, Backward]:
-        is_centered, size = not self.architecture.has_rms_norm, hidden.shape[1]
-        normalized = hidden - hidden.mean(1, keepdims=True) if is_centered else hidden.copy()
-        scales = (np.vecdot(normalized, normalized)[:, None] / size + self.architecture.norm_epsilon) ** -0.5
-        normalized *= scales
+        is_centered, epsilon = not self.architecture.has_rms_norm, float(self.architecture.norm_epsilon)
+        bias = np.zeros_like(weight) if bias is None else bias
+        output, normalized, scales = kernels.normalize_rows(
+            np.ascontiguousarray(hidden), weight, bias, is_centered, epsilon
+        )
 
         def backward(gradient: np.ndarray) -> np.ndarray:
-            gradient = gradient * weight
-            if is_centered:
-                gradient -= gradient.mean(1, keepdims=True)
-            gradient -= normalized * (np.vecdot(gradient, normalized)[:, None] / size)
-            gradient *= scales
-            return gradient
+            gradient = np.ascontiguousarray(gradient)
+            return kernels.backpropagate_norm(gradient, weight, is_centered, normalized, scales)
 
-        output = normalized * weight
-        if bias is not None:
-            output += bias
         return output, backward

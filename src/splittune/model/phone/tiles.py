@@ -119,4 +119,5 @@ def round_wide_tile(rows: np.ndarray) -> IntegerTile:
 
 
 def _find_range(columns: np.ndarray) -> slice | None:
-    return slice(columns[0], columns[-1] + 1) if (np.diff(columns) == 1).all() else None
+    """`columns` are ascending, as `_plan_tiles` orders those of a `FloatTile`."""
+    return slice(columns[0], columns[-1] + 1) if columns[-1] - columns[0] == len(columns) - 1 else None
