@@ -1,6 +1,5 @@
 """Finds the labels with which a phone repeats one of its own phrases (journal/memorization.md)."""
 
-import functools
 import itertools
 import re
 import unicodedata
@@ -35,12 +34,35 @@ _MASKED_TOKEN_ID = np.uint64(1 << 32)
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
+class TokenTable:
+    """The text of each token that was asked for, with its width and whether it is a number."""
+
+    def __init__(self, tokenizer: "Tokenizer") -> None:
+        self._tokenizer = tokenizer
+        self._texts = np.empty(0, object)
+        self._widths = np.empty(0)
+        """NaN for a token that is not decoded yet."""
+        self._is_number = np.empty(0, bool)
+
+    def describe_tokens(self, token_ids: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        indices = token_ids.astype(np.int64)
+        if (added_count := indices.max() + 1 - len(self._widths)) > 0:
+            self._texts = np.append(self._texts, np.empty(added_count, object))
+            self._widths = np.append(self._widths, np.full(added_count, np.nan))
+            self._is_number = np.append(self._is_number, np.empty(added_count, bool))
+        if new_ids := list(set(indices[np.isnan(self._widths[indices])].tolist())):
+            texts = self._texts[new_ids] = [self._tokenizer.decode([token_id]) for token_id in new_ids]
+            self._widths[new_ids] = list(map(_measure_text, texts))
+            self._is_number[new_ids] = [text.strip().isdigit() for text in texts]
+        return self._texts[indices], self._widths[indices], self._is_number[indices]
+
+
 class RepetitionCounter:
     """Counts what follows each context in one phone's samples. It must be given each sample once."""
 
     def __init__(
         self,
-        tokenizer: "Tokenizer",
+        tokenizer: "Tokenizer | TokenTable",
         max_repetition_count: int,
         counts: PhraseCounts | None = None,
         *,
@@ -60,7 +82,7 @@ class RepetitionCounter:
         self._has_uncounted_messages = has_uncounted_messages
         self._phrase_filter = phrase_filter
         self._has_earlier_runs = has_earlier_runs
-        self._decode_token = functools.cache(lambda token_id: tokenizer.decode([token_id]))
+        self._tokens = tokenizer if isinstance(tokenizer, TokenTable) else TokenTable(tokenizer)
 
     def mark_batch(self, samples: Sequence[Sequence[int]]) -> TokenBatch:
         """Count one batch."""
@@ -82,7 +104,7 @@ class RepetitionCounter:
         token_ids, is_bos = _join_samples(samples)
         is_start = is_bos | (token_ids == self._eos_token_id)
         is_first = np.roll(is_start, 1) & ~is_bos
-        texts, widths, is_number = self._describe_tokens(token_ids)
+        texts, widths, is_number = self._tokens.describe_tokens(token_ids)
 
         # A message has the same contexts after EOS as after BOS.
         context_ids = np.where(is_start, token_ids[0], token_ids)
@@ -114,18 +136,10 @@ class RepetitionCounter:
         assert self._phrase_filter is not None
         return self._phrase_filter.hash_phrases(self._build_filter_phrases(*_join_samples(samples)))
 
-    def _describe_tokens(self, token_ids: np.ndarray) -> tuple[list[str], np.ndarray, np.ndarray]:
-        """Return each token's text, its width, and whether it is a number."""
-        distinct_ids, text_indices = np.unique(token_ids, return_inverse=True)
-        texts = list(map(self._decode_token, distinct_ids.tolist()))
-        widths = np.array(list(map(_measure_text, texts)))[text_indices]
-        is_number = np.array([text.strip().isdigit() for text in texts])[text_indices]
-        return [texts[index] for index in text_indices], widths, is_number
-
     def _build_filter_phrases(self, token_ids: np.ndarray, is_bos: np.ndarray) -> np.ndarray:
         """Return the hash of the context and the label, for each token that is not BOS."""
         is_start = is_bos | (token_ids == self._eos_token_id)
-        texts, widths, is_number = self._describe_tokens(token_ids)
+        texts, widths, is_number = self._tokens.describe_tokens(token_ids)
         context_ids = np.where(is_start, token_ids[0], token_ids)
         label_indices = np.flatnonzero(~is_bos)
         is_code = _mask_codes(texts, is_number)
@@ -180,12 +194,12 @@ def select_useful_parts(copy_counts: Sequence[np.ndarray], max_repetition_count:
     A batch that is mostly repeated has a low weight, which would also apply to its new text. So it loses the
     parts that have none. Any other batch keeps them (journal/repeated-text-on-the-phone.md).
     """
-    is_new = [counts[1:] < max_repetition_count for counts in copy_counts]
-    has_full_weight = sum(map(np.sum, is_new)) >= FULL_WEIGHT_UNMARKED_FRACTION * sum(map(len, is_new))
-    return [bool(has_full_weight or labels.any()) for labels in is_new]
+    is_new = np.concatenate([counts[1:] for counts in copy_counts]) < max_repetition_count
+    has_full_weight = np.count_nonzero(is_new) >= FULL_WEIGHT_UNMARKED_FRACTION * len(is_new)
+    return [bool(has_full_weight or (counts[1:] < max_repetition_count).any()) for counts in copy_counts]
 
 
-def _mask_long_numbers(texts: Sequence[str]) -> np.ndarray:
+def _mask_long_numbers(texts: np.ndarray) -> np.ndarray:
     """Return which tokens end with at least the `MIN_CODE_DIGIT_COUNT`-th digit of a number."""
     endings = itertools.accumulate(
         texts, lambda ending, text: (ending + (text or " "))[-MIN_CODE_DIGIT_COUNT:]
@@ -193,7 +207,7 @@ def _mask_long_numbers(texts: Sequence[str]) -> np.ndarray:
     return np.array([len(ending) == MIN_CODE_DIGIT_COUNT and ending.isdigit() for ending in endings])
 
 
-def _mask_codes(texts: Sequence[str], is_number: np.ndarray) -> np.ndarray:
+def _mask_codes(texts: np.ndarray, is_number: np.ndarray) -> np.ndarray:
     """Return which tokens are part of a number that does not match `COMMON_NUMBER_PATTERN`."""
     is_code = is_number.copy()
     for start, end in np.flatnonzero(np.diff(is_number, prepend=False, append=False)).reshape(-1, 2):

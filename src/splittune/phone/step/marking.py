@@ -6,6 +6,7 @@ import itertools
 import numpy as np
 
 from splittune.errors import FrameError
+from splittune.model.operations import list_slices
 from splittune.phone.data.phrase_counts import PhraseCounts
 from splittune.phone.data.phrase_filter import (
     PhraseFilter,
@@ -13,7 +14,7 @@ from splittune.phone.data.phrase_filter import (
     create_filter_content,
     encode_filter_hashes,
 )
-from splittune.phone.data.repetition import RepetitionCounter, select_useful_parts
+from splittune.phone.data.repetition import RepetitionCounter, TokenTable, select_useful_parts
 from splittune.phone.runtime import TextRuntime
 from splittune.phone.state.phone_state import PhoneState
 from splittune.phone.state.records import BatchText
@@ -27,6 +28,7 @@ class PhraseMarker:
         self._state = state
         self._run = run
         self._runtime = runtime
+        self._tokens = TokenTable(runtime.tokenizer)
         self._keys: tuple[bytes, bytes] | None = None
         self._counter: RepetitionCounter | None = None
         self._counts = PhraseCounts()
@@ -45,16 +47,14 @@ class PhraseMarker:
         if is_marked or not self._run.record.samples.max_phrase_repetitions:
             return text
         counter = self._counter = self._counter or self._create_counter()
-        samples, label_mask, ends = self._build_samples(text)
-        hashes = np.split(counter.hash_filter_phrases(samples)[label_mask], ends)
+        samples, label_mask, ranges = self._build_samples(text)
+        hashes = counter.hash_filter_phrases(samples)[label_mask]
         # An imported batch may be counted already.
         is_counted = bool(text.segments[0].copy_counts)
-        counts = (
-            [] if is_counted else np.split(counter.count_copies(samples, label_mask).astype(np.uint8), ends)
-        )
-        for index, segment in enumerate(text.segments):
-            segment.copy_counts = segment.copy_counts or counts[index].tobytes()
-            segment.filter_hashes = encode_filter_hashes(hashes[index])
+        counts = b"" if is_counted else counter.count_copies(samples, label_mask).astype(np.uint8).tobytes()
+        for segment, token_range in zip(text.segments, ranges, strict=True):
+            segment.copy_counts = segment.copy_counts or counts[token_range]
+            segment.filter_hashes = encode_filter_hashes(hashes[token_range])
         self._pending_texts[batch_id] = text
         return text
 
@@ -82,8 +82,8 @@ class PhraseMarker:
         for batch_id in batch_ids:
             await asyncio.sleep(0)  # A stop must not wait for a long history.
             text = run.read_text(batch_id)
-            samples, label_mask, ends = self._build_samples(text)
-            copy_counts = np.split(counter.count_copies(samples, label_mask), ends[:-1])
+            samples, label_mask, ranges = self._build_samples(text)
+            copy_counts = list(map(counter.count_copies(samples, label_mask).__getitem__, ranges))
             if not all(is_useful := select_useful_parts(copy_counts, max_repetition_count)):
                 changed_texts[batch_id] = BatchText(
                     segments=list(itertools.compress(text.segments, is_useful))
@@ -114,14 +114,18 @@ class PhraseMarker:
         self._run.commit_marks(self._pending_texts, changed, table_count, self._new_filter)
         self._stored_tables, self._pending_texts, self._new_filter = tables, {}, None
 
-    def _build_samples(self, text: BatchText) -> tuple[list[list[int]], np.ndarray, np.ndarray]:
-        """Return the segments with their contexts, a mask of their own tokens, and their ends among those."""
-        samples, masks = [], []
+    def _build_samples(self, text: BatchText) -> tuple[list[list[int]], np.ndarray, list[slice]]:
+        """Return the segments with their contexts, a mask of their own tokens, and their ranges of those."""
+        samples, lengths = [], list[int]()
         for segment in text.segments:
             parts = (segment.preceding_ids, segment.token_ids, segment.following_ids)
             samples.append([self._runtime.spec.bos_token_id, *parts[0], *parts[1], *parts[2]])
-            masks.append(np.repeat([False, True, False], list(map(len, parts))))
-        return samples, np.concatenate(masks), np.cumsum([len(item.token_ids) for item in text.segments])
+            lengths += map(len, parts)
+        return (
+            samples,
+            np.tile([False, True, False], len(samples)).repeat(lengths),
+            list_slices(lengths[1::3]),
+        )
 
     def _create_counter(self) -> RepetitionCounter:
         if self._keys is None:
@@ -141,7 +145,7 @@ class PhraseMarker:
     def _build_counter(self, counts: PhraseCounts, phrase_filter: PhraseFilter | None) -> RepetitionCounter:
         record = self._run.record
         return RepetitionCounter(
-            self._runtime.tokenizer,
+            self._tokens,
             record.samples.max_phrase_repetitions,
             counts,
             eos_token_id=self._runtime.spec.eos_token_id,
