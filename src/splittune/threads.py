@@ -29,13 +29,17 @@ class ThreadPool(Executor):
     ) -> None:
         self._jobs: _JobQueue = queue.SimpleQueue()
         self._pending: weakref.WeakSet[Future[Any]] = weakref.WeakSet()
-        self._threads = [
-            threading.Thread(target=_run_jobs, args=(self._jobs, initialize), name=name, daemon=is_daemon)
-            for _ in range(thread_count)
-        ]
+        self._create_thread = functools.partial(
+            threading.Thread, target=_run_jobs, args=(self._jobs, initialize), name=name, daemon=is_daemon
+        )
+        self._threads: list[threading.Thread] = []
         self._stop_threads = weakref.finalize(self, self._jobs.put, None)
-        for thread in self._threads:
-            thread.start()
+        self.add_threads(thread_count)
+
+    def add_threads(self, min_thread_count: int) -> None:
+        while len(self._threads) < min_thread_count:
+            (thread := self._create_thread()).start()
+            self._threads.append(thread)
 
     def submit(self, function: Callable[..., Result], /, *arguments: Any, **options: Any) -> Future[Result]:
         future: Future[Result] = Future()

@@ -6,9 +6,13 @@ import sys
 
 import pytest
 
-from splittune import download_phone_package
+from splittune import download_phone_package, load_phone_runtime, train_phone
 from splittune.errors import DownloadError
+from splittune.phone.client import file_source, shard_order
+from splittune.phone.client.transport import Link
+from splittune.phone.history import FailureEvent, read_history
 from tests.cluster_harness import start_harness
+from tests.phone.test_dialing import silent_address  # noqa: F401
 from tests.phone.test_download import count_package_bytes, read_tree
 
 
@@ -39,3 +43,24 @@ def test_wrong_secret_is_a_permanent_error(harness, tmp_path):
     with pytest.raises(DownloadError, match="HTTP 403") as caught:
         download_phone_package(tmp_path / "enrolment.json", tmp_path / "phone")
     assert not caught.value.is_retryable
+
+
+def test_new_phone_sends_no_request_to_a_silent_shard(harness, tmp_path, monkeypatch, silent_address):  # noqa: F811
+    fields = json.loads(harness.run.enrolment_path.read_text())
+    silent_url = "https://{}:{}".format(*silent_address)
+    fields["shard_urls"].insert(0, silent_url)
+    (tmp_path / "enrolment.json").write_text(json.dumps(fields))
+    monkeypatch.setattr(shard_order.random.SystemRandom, "sample", lambda self, urls, count: list(urls))
+    urls, open_url = [], file_source.FileSource._open_url
+    monkeypatch.setattr(
+        file_source.FileSource,
+        "_open_url",
+        lambda self, url, byte_range: urls.append(url) or open_url(self, url, byte_range),
+    )
+    link = Link()
+    assert download_phone_package(tmp_path / "enrolment.json", tmp_path / "phone", link=link).is_complete
+    assert urls and not any(url.startswith(f"{silent_url}/") for url in urls)
+    runtime = load_phone_runtime(tmp_path / "phone")
+    assert train_phone(runtime, ["see you at seven"], tmp_path / "state", link=link).is_finished
+    events = read_history(tmp_path / "state" / "history.jsonl")
+    assert silent_url not in [event.url for event in events if isinstance(event, FailureEvent)]

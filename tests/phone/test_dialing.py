@@ -231,3 +231,11 @@ def test_withdrawal_with_several_shards_waits_for_a_slow_proxy(proxied_enrolment
     with pytest.raises(SimulatedCrashError) as withdrawal:
         withdraw_phone(proxied_enrolment_path, phone.directory)
     assert withdrawal.value.args[0] > 15.2
+
+
+def test_race_passes_over_silent_hosts_and_caches_only_the_winner(listener, silent_address):
+    address_cache = {}
+    connected, host = dialing.race_hosts([silent_address, listener.getsockname()], 3600, address_cache)
+    with connected:
+        assert connected.getpeername() == host == listener.getsockname()
+    assert list(address_cache) == [host]

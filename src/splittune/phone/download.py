@@ -100,6 +100,8 @@ def fetch_files(
     entries = list(dict.fromkeys(bundle.manifest.files.values()))
     total_bytes = sum(entry.byte_count for entry in entries)
     completed_bytes = 0
+    # A slow link must not turn from a static server to the shards.
+    needs_race = len(sources) > 1 and not enrolment.package_urls
 
     def report_progress(file_bytes: int) -> None:
         if on_progress:
@@ -114,6 +116,9 @@ def fetch_files(
                 entry.matches_file(path)
                 or is_replaced_by_decoded_file(path, directory / DECODED_DIRECTORY_NAME)
             ):
+                if needs_race:
+                    downloader.prefer_reachable_source(sources)
+                    needs_race = False
                 downloader.fetch_file(sources, package, entry, report_progress)
             completed_bytes += entry.byte_count
             report_progress(0)

@@ -11,7 +11,7 @@ import time
 import urllib.parse
 import urllib.request
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from splittune.errors import ConfigurationError
@@ -51,8 +51,8 @@ def open_socket(
     address_cache = {} if address_cache is None else address_cache
     proxy = find_proxy(scheme, host, port)
     if proxy is None:
-        return _connect_host(host, port, timeout_seconds, address_cache)
-    connected = _connect_host(proxy.hostname or "", proxy.port or 80, timeout_seconds, address_cache)
+        return race_hosts([(host, port)], timeout_seconds, address_cache)[0]
+    connected, _ = race_hosts([(proxy.hostname or "", proxy.port or 80)], timeout_seconds, address_cache)
     try:
         if scheme == "https":
             connected.settimeout(
@@ -154,52 +154,58 @@ def _open_tunnel(
         raise ConnectionError(f"{prefix} {reply.status} {reply.reason[:80]!r}")
 
 
-def _connect_host(host: str, port: int, timeout_seconds: float, address_cache: AddressCache) -> socket.socket:
-    addresses = address_cache.get((host, port)) or [
-        (entry[0], entry[4]) for entry in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    ]
-    try:
-        connected, peer = _race_addresses(addresses, timeout_seconds)
-    except OSError:
-        address_cache.pop((host, port), None)
-        raise
-    address_cache[host, port] = sorted(addresses, key=lambda address: address != peer)
-    connected.settimeout(timeout_seconds)
-    return connected
+def race_hosts(
+    hosts: Iterable[tuple[str, int]], timeout_seconds: float, address_cache: AddressCache
+) -> tuple[socket.socket, tuple[str, int]]:
+    """Return the first connection to any address of `hosts`, and its host and port. Raises OSError.
 
-
-def _race_addresses(addresses: Sequence[Address], timeout_seconds: float) -> tuple[socket.socket, Address]:
-    """Return the first connection that is established, and its address."""
-    untried = deque(addresses)
+    A name is resolved only once the addresses of the earlier ones have been tried.
+    """
+    unresolved, untried = deque(hosts), deque[Address]()
+    resolved: dict[tuple[str, int], list[Address]] = {}
     error: OSError = TimeoutError("timed out")
     with selectors.PollSelector() as selector:
         try:
-            while untried or selector.get_map():
-                if untried:
-                    deadline = time.monotonic() + timeout_seconds
-                    try:
-                        _start_connection(selector, untried.popleft())
-                    except OSError as start_error:
-                        error = start_error
-                        continue
-                ready = selector.select(ATTEMPT_DELAY_SECONDS if untried else deadline - time.monotonic())
-                if not ready and not untried:
+            while unresolved or untried or selector.get_map():
+                try:
+                    if unresolved and not untried:
+                        host = unresolved.popleft()
+                        untried += resolved.setdefault(host, address_cache.get(host) or _resolve_host(*host))
+                    if untried:
+                        candidate = _start_connection(address := untried.popleft())
+                        selector.register(candidate, selectors.EVENT_WRITE, (candidate, host, address))
+                        deadline = time.monotonic() + timeout_seconds
+                except OSError as start_error:
+                    error = start_error
+                    continue
+                has_next = bool(unresolved or untried)
+                ready = selector.select(ATTEMPT_DELAY_SECONDS if has_next else deadline - time.monotonic())
+                if not (ready or has_next):
                     raise TimeoutError("timed out")
                 for key, _ in ready:
-                    candidate, address = key.data
+                    candidate, peer_host, peer = key.data
                     selector.unregister(candidate)
-                    error_number = candidate.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
-                    if not error_number:
-                        return candidate, address
+                    if not (error_number := candidate.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)):
+                        address_cache[peer_host] = sorted(resolved[peer_host], key=lambda item: item != peer)
+                        candidate.settimeout(timeout_seconds)
+                        return candidate, peer_host
                     candidate.close()
                     error = OSError(error_number, os.strerror(error_number))
             raise error
+        except OSError:
+            for host in resolved:
+                address_cache.pop(host, None)
+            raise
         finally:
             for key in selector.get_map().values():
                 key.data[0].close()
 
 
-def _start_connection(selector: selectors.BaseSelector, address: Address) -> None:
+def _resolve_host(host: str, port: int) -> list[Address]:
+    return [(entry[0], entry[4]) for entry in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)]
+
+
+def _start_connection(address: Address) -> socket.socket:
     family, socket_address = address
     candidate = socket.socket(family, socket.SOCK_STREAM)
     candidate.setblocking(False)
@@ -207,4 +213,4 @@ def _start_connection(selector: selectors.BaseSelector, address: Address) -> Non
     if error_number not in (0, errno.EINPROGRESS):
         candidate.close()
         raise OSError(error_number, os.strerror(error_number))
-    selector.register(candidate, selectors.EVENT_WRITE, (candidate, address))
+    return candidate

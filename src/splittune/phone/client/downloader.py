@@ -15,9 +15,9 @@ from splittune.phone.client.byte_budget import RECORD_OVERHEAD_DIVISOR
 from splittune.phone.client.dialing import compute_tunnel_timeout
 from splittune.phone.client.file_source import FileSource
 from splittune.phone.client.stopping import CallStoppedError, StopEvent, wait_for_future
-from splittune.phone.client.transport import Link
+from splittune.phone.client.transport import HttpConnection, Link
 from splittune.phone.package_directory import PackageDirectory
-from splittune.threads import start_thread
+from splittune.threads import ThreadPool
 
 _RETRY_DELAY_RANGE_SECONDS = (0.2, 30.0)
 _SILENCE_RANGE_SECONDS = (1.0, 20.0)
@@ -25,6 +25,8 @@ _REQUEST_OVERHEAD_BYTES = 8192
 """The HTTP heads, and a handshake with a public certificate chain."""
 _SILENCE_FRACTION = 0.25
 """Of `timeout_seconds`, after which a silent server leaves the remaining time to the others."""
+
+_MAX_RACED_SOURCE_COUNT = 6
 
 Result = TypeVar("Result")
 
@@ -43,6 +45,8 @@ class Downloader:
         self._timeout_seconds = timeout_seconds
         self._contact_time = 0.0
         self._sources: list[FileSource] = []
+        self._thread = ThreadPool(0, "phone-download", lambda: None)
+        self._is_idle = True
 
     def create_source(self, url: str, ssl_context: ssl.SSLContext, secret: str = "") -> FileSource:
         min_seconds, max_seconds = _SILENCE_RANGE_SECONDS
@@ -54,10 +58,17 @@ class Downloader:
     def close(self) -> None:
         for source in self._sources:
             source.abort()
+        self._thread.shutdown(wait=self._is_idle)
 
     def fetch_document(self, source: FileSource, max_bytes: int) -> bytes:
         read = functools.partial(source.read_document, max_bytes)
         return self._try_sources([source], lambda _: self._run_request(read), source.url)
+
+    def prefer_reachable_source(self, sources: list[FileSource]) -> None:
+        """Move the first server that accepts a connection to the front. Each silent one would time out."""
+        connections = [source.get_connection() for source in sources[:_MAX_RACED_SOURCE_COUNT]]
+        if index := self._run_request(lambda: HttpConnection.connect_first(connections)):
+            sources.insert(0, sources.pop(index))
 
     def fetch_file(
         self,
@@ -158,9 +169,12 @@ class Downloader:
 
     def _run_request(self, request: Callable[[], Result]) -> Result:
         if not self._stop_event.is_set():
-            future = start_thread(request, "phone-download")
+            self._thread.add_threads(1)
+            self._is_idle = False
+            future = self._thread.submit(request)
             wait_for_future(future, self._stop_event)
             if future.done():
+                self._is_idle = True
                 return future.result()
         raise CallStoppedError
 

@@ -75,6 +75,19 @@ class FileSource:
                 raise DownloadError(f"the reply exceeds {max_bytes} bytes", is_retryable=False)
         return content
 
+    def get_connection(self, url: str | None = None) -> HttpConnection:
+        """Return the one for the origin of `url`, by default that of the source."""
+        origin = "{}://{}".format(*urlsplit(url or self.url))
+        with self._lock:
+            if self._is_aborted:
+                raise DownloadError("the request was cancelled")
+            if origin not in self._connections:
+                timeout_seconds = min(CONNECT_TIMEOUT_SECONDS, self._timeout_seconds)
+                self._connections[origin] = HttpConnection(
+                    origin, self._ssl_context, self._link, timeout_seconds
+                )
+            return self._connections[origin]
+
     def abort(self) -> None:
         with self._lock:
             self._is_aborted = True
@@ -88,7 +101,7 @@ class FileSource:
             headers["Authorization"] = f"Bearer {self._secret}" if self._secret and not redirect_count else ""
             parts = urlsplit(url)
             target = (parts.path or "/") + (f"?{parts.query}" if parts.query else "")
-            connection = self._get_connection(f"{parts.scheme}://{parts.netloc}")
+            connection = self.get_connection(url)
             connection.tunnel_timeout_seconds = self.tunnel_timeout_seconds
             try:
                 with connection.stream_reply(target, headers, self._timeout_seconds) as response:
@@ -102,14 +115,6 @@ class FileSource:
             except ShardUnreachableError as error:
                 raise DownloadError(str(error), is_retryable=error.is_retryable) from error
         raise DownloadError(f"more than {_MAX_REDIRECT_COUNT} redirects", is_retryable=self._is_cleartext)
-
-    def _get_connection(self, origin: str) -> HttpConnection:
-        with self._lock:
-            if self._is_aborted:
-                raise DownloadError("the request was cancelled")
-            timeout_seconds = min(CONNECT_TIMEOUT_SECONDS, self._timeout_seconds)
-            connection = HttpConnection(origin, self._ssl_context, self._link, timeout_seconds)
-            return self._connections.setdefault(origin, connection)
 
     def _resolve_redirect(self, url: str, location: str, has_digest: bool) -> str:
         """Only a package file, which has a digest, may be redirected from HTTPS to HTTP."""

@@ -1,6 +1,7 @@
 """The arguments with which an app limits a download or a session."""
 
 import concurrent.futures
+import contextlib
 import numbers
 from typing import Any, Protocol
 
@@ -28,7 +29,8 @@ def raise_if_stopped(stop_event: StopEvent | None) -> None:
 def wait_for_future(future: concurrent.futures.Future[Any], stop_event: StopEvent | None) -> None:
     """Return once `future` is done or `stop_event` is set."""
     while not future.done() and not (stop_event and stop_event.is_set()):
-        concurrent.futures.wait([future], timeout=STOP_POLL_SECONDS if stop_event else None)
+        with contextlib.suppress(TimeoutError):
+            future.exception(STOP_POLL_SECONDS if stop_event else None)
 
 
 def require_limit(name: str, limit: int | None) -> None:

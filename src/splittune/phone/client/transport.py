@@ -1,6 +1,7 @@
 """The phone's blocking HTTP client. TLS runs in memory, so that ciphertext is counted at the socket."""
 
 import contextlib
+import itertools
 import math
 import socket
 import ssl
@@ -9,7 +10,7 @@ import sys
 import threading
 import time
 import urllib.parse
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, TypeVar
 
 from urllib3.util.ssltransport import SSLTransport
@@ -21,6 +22,7 @@ from splittune.phone.client.dialing import (
     find_proxy,
     format_proxy_authorization,
     open_socket,
+    race_hosts,
 )
 from splittune.phone.client.http_reply import USER_AGENT, HttpReply
 from splittune.protocol.shard_url import parse_shard_url
@@ -76,6 +78,11 @@ class Link:
         with self._lock:
             self.uplink_bytes += uplink_bytes
             self.downlink_bytes += downlink_bytes
+
+    def list_reached_urls(self, shard_urls: Sequence[str]) -> list[str]:
+        """Return those whose server has accepted a connection over this link, and has not failed since."""
+        urls = shard_urls if self.address_cache else ()
+        return [url for url in urls if parse_shard_url(url)[:2] in self.address_cache]
 
     def wait_for_upload(self, byte_count: int) -> None:
         """Called before `byte_count` bytes, at most one TLS record, are written to a socket."""
@@ -340,6 +347,22 @@ class HttpConnection:
         finally:
             self._set_in_request(False)
 
+    @staticmethod
+    def connect_first(connections: Sequence["HttpConnection"]) -> int | None:
+        """Race the TCP handshakes, and return the winner's index. One that needs a proxy ends the list."""
+        direct = itertools.takewhile(
+            lambda item: not find_proxy(item._scheme, item._host, item._port), connections
+        )
+        hosts, first = [(item._host, item._port) for item in direct], connections[0]
+        with contextlib.suppress(OSError):
+            connected, host = race_hosts(hosts, first._connect_timeout_seconds, first._link.address_cache)
+            with contextlib.ExitStack() as stack:
+                winner = stack.enter_context(contextlib.closing(connections[hosts.index(host)]))
+                winner._adopt_socket(connected)
+                stack.pop_all()
+            return hosts.index(host)
+        return None
+
     def close(self) -> None:
         """Close the socket. A later request connects again."""
         with self._close_lock:
@@ -429,6 +452,9 @@ class HttpConnection:
             add_bytes=self._add_bytes,
             claim_bytes=claim_bytes,
         )
+        self._adopt_socket(connected)
+
+    def _adopt_socket(self, connected: socket.socket) -> None:
         with self._close_lock:
             self._socket = _MeteredSocket(connected, self._link, self._add_bytes)
             self._stream = self._socket if self._scheme == "http" else None
@@ -449,7 +475,8 @@ class HttpConnection:
         first_chunk_bytes = max(_CHUNK_BYTES - len(head), 0)
         is_queued = on_progress is not None and len(body) > first_chunk_bytes
         on_progress = on_progress or (lambda unsent_bytes: None)
-        on_progress(len(body))
+        if is_queued:
+            on_progress(len(body))
         # The first chunk never waits: its Content-Length makes the shard extend the attempt's deadline.
         self._stream.sendall(head + body[:first_chunk_bytes])
         with self._link.bulk_upload_lock if is_queued else contextlib.nullcontext():

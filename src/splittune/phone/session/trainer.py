@@ -215,7 +215,7 @@ def _run_session_once(
             retries=RetryPolicy(settings, random.Random()),
             workers=workers,
             enrolment_token=options.enrolment_token,
-            listed_urls=options.listed_urls,
+            listed_urls=options.listed_urls or tuple(link.list_reached_urls(runtime.bundle.shard_urls)),
             report_sent_batch=report_sent_batch,
         )
         session = TrainingSession(context, options.max_epochs, options.epoch_interval_seconds)
