@@ -57,7 +57,8 @@ def configure_library_threads(command_name: str) -> None:
 def measure_resident_bytes() -> int:
     """Return 0 on a system without Linux's `/proc`."""
     try:
-        return int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
+        with open("/proc/self/statm", "rb", buffering=0) as file:  # noqa: PTH123  # A third of the time.
+            return int(file.read(256).split()[1]) * resource.getpagesize()
     except OSError:
         return 0
 

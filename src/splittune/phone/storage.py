@@ -39,19 +39,29 @@ def lock_phone_directory(directory: Path) -> Iterator[None]:
     iOS kills an app that is suspended with a lock, so the body must neither wait nor train.
     """
     key = (threading.get_ident(), directory)
-    with contextlib.ExitStack() as stack:
-        if key not in _lock_holders:
-            with report_storage_errors(directory):
-                directory.mkdir(parents=True, exist_ok=True)
-                # The name of a lock file could be the app's.
-                descriptor = os.open(directory, os.O_RDONLY)
-            stack.callback(os.close, descriptor)
-            _wait_for_lock(descriptor, directory)
-            # Closing would not release the lock if a process that was forked meanwhile has the descriptor.
-            stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
-            _lock_holders.add(key)
-            stack.callback(_lock_holders.remove, key)
+    if key in _lock_holders:
         yield
+        return
+    # The name of a lock file could be the app's.
+    descriptor = _open_directory(directory)
+    try:
+        _wait_for_lock(descriptor, directory)
+        _lock_holders.add(key)
+        yield
+    finally:
+        _lock_holders.discard(key)
+        # Closing would not release the lock if a process that was forked meanwhile has the descriptor.
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        os.close(descriptor)
+
+
+def _open_directory(directory: Path) -> int:
+    try:
+        return os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    except OSError:
+        with report_storage_errors(directory):
+            directory.mkdir(parents=True, exist_ok=True)
+            return os.open(directory, os.O_RDONLY)
 
 
 def _wait_for_lock(descriptor: int, directory: Path) -> None:

@@ -10,7 +10,7 @@ import numpy as np
 
 from splittune.codec.blas_threads import use_single_blas_thread
 from splittune.phone.memory import HeapTrimmer
-from splittune.threads import ThreadPool, start_thread
+from splittune.threads import ThreadPool
 
 CLOSE_TIMEOUT_SECONDS = 0.05
 
@@ -33,6 +33,8 @@ class Workers:
         self._is_closed = False
         self._jobs: set[concurrent.futures.Future[Any]] = set()
         self._compute_threads = ThreadPool(computation_count, "phone-compute", lambda: None)
+        self._request_threads = ThreadPool(0, "phone-request", lambda: None)
+        self._request_jobs: set[concurrent.futures.Future[Any]] = set()
 
     def run_computation(self, job: Callable[[], Result]) -> asyncio.Future[Result]:
         """Start `job` after the computations that were submitted before it."""
@@ -40,18 +42,24 @@ class Workers:
 
     def run_blocking(self, job: Callable[[], Result]) -> asyncio.Future[Result]:
         """Run `job` at once."""
-        return self._track_job(start_thread(job, "phone-request"))
+        self._request_threads.add_threads(len(self._request_jobs) + 1)
+        future = self._request_threads.submit(job)
+        self._request_jobs.add(future)
+        future.add_done_callback(self._request_jobs.discard)
+        return self._track_job(future)
 
     def trim_heap(self) -> None:
         """Return free memory to the system, because the phone is about to wait."""
-        self._compute_threads.submit(self._heap_trimmer.trim_heap)
+        if self._heap_trimmer.exceeds_idle_growth:
+            self._compute_threads.submit(self._heap_trimmer.trim_heap)
 
     def close(self) -> None:
         """End the threads. A job that outlasts `CLOSE_TIMEOUT_SECONDS` finishes in the background."""
         if not self._is_closed:
             self._is_closed = True
             is_idle = not concurrent.futures.wait(self._jobs.copy(), CLOSE_TIMEOUT_SECONDS).not_done
-            self._compute_threads.shutdown(wait=is_idle, cancel_futures=True)
+            for threads in (self._compute_threads, self._request_threads):
+                threads.shutdown(wait=is_idle, cancel_futures=True)
 
     def _track_job(self, job: concurrent.futures.Future[Result]) -> asyncio.Future[Result]:
         self._jobs.add(job)

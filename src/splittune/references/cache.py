@@ -31,10 +31,11 @@ class ReferenceCache:
             if error.errno not in _DISK_FAILURE_ERRORS:
                 raise ConfigurationError(f"cannot use {directory} for references: {error.strerror}") from None
         # A crash leaves a partial file, and the budget may be smaller than before.
-        free_bytes = self._budget_bytes
+        self._free_bytes = self._budget_bytes
+        """A lower bound, which ignores deletions until a reference does not fit."""
         for name, byte_count in self._measure_files().items():
-            if name.endswith(".ref") and byte_count <= free_bytes:
-                free_bytes -= byte_count
+            if name.endswith(".ref") and byte_count <= self._free_bytes:
+                self._free_bytes -= byte_count
             else:
                 _delete_file(self._directory / name)
 
@@ -50,20 +51,21 @@ class ReferenceCache:
     def store_reference(self, batch_id: bytes, reference: Reference, key: bytes) -> bool:
         """Return whether the reference was stored. If not, the batch's older reference is deleted too."""
         content, path = encrypt_reference(reference, OWNER_ID, batch_id, key), self._get_path(batch_id)
-        sizes = self._measure_files()
-        free_bytes = self._budget_bytes - sum(sizes.values())
-        if _compute_cost(len(content)) > free_bytes:
+        byte_count, temporary_path = _compute_cost(len(content)), path.with_suffix(".tmp")
+        if byte_count > self._free_bytes:
             # An atomic replacement needs space for both versions, and the older one is obsolete.
             _delete_file(path)
-            free_bytes += sizes.get(path.name, 0)
-        if _compute_cost(len(content)) > free_bytes:
+            self._free_bytes = self._budget_bytes - sum(self._measure_files().values())
+        if byte_count > self._free_bytes:
             return False
+        self._free_bytes -= byte_count
         try:
-            self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            path.with_suffix(".tmp").write_bytes(content)
-            path.with_suffix(".tmp").replace(path)
+            if not self._directory.is_dir():
+                self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            temporary_path.write_bytes(content)
+            temporary_path.replace(path)
         except OSError:
-            _delete_file(path.with_suffix(".tmp"))
+            _delete_file(temporary_path)
             _delete_file(path)
             return False
         return True

@@ -198,12 +198,17 @@ class ShardClient:
         self, connection: Connection, path: str, token: str, exchange: asyncio.Future[Any]
     ) -> None:
         """Await the reply, or raise once the shard is silent or does not have the request."""
-        watchers = [
-            asyncio.create_task(self._detect_silent_shard(connection, path)),
-            asyncio.create_task(self._detect_lost_request(connection, path, token)),
-        ]
+        watchers: list[asyncio.Task[NoReturn]] = []
         self._busy_connections[connection.url].add(connection)
         try:
+            # Neither watcher can act earlier, and most requests have ended by then.
+            await asyncio.wait([exchange], timeout=LIVENESS_INTERVAL_SECONDS - connection.silent_seconds)
+            if exchange.done():
+                return
+            watchers += [
+                asyncio.create_task(self._detect_silent_shard(connection, path)),
+                asyncio.create_task(self._detect_lost_request(connection, path, token)),
+            ]
             done, _ = await asyncio.wait([exchange, *watchers], return_when=asyncio.FIRST_COMPLETED)
             if not exchange.done():
                 done.pop().result()
@@ -234,8 +239,8 @@ class ShardClient:
         url = connection.url
         min_seconds = delay_seconds = LOST_REQUEST_FACTOR * LIVENESS_INTERVAL_SECONDS
         was_denied = False
+        await asyncio.sleep(min_seconds - LIVENESS_INTERVAL_SECONDS)
         while True:
-            await asyncio.sleep(delay_seconds)
             while True:
                 silent_seconds = min(connection.silent_seconds, self._get_idle_seconds(url))
                 if silent_seconds < min_seconds:
@@ -252,6 +257,7 @@ class ShardClient:
             delay_seconds = (
                 min_seconds if is_denied else min(2 * delay_seconds, MAX_LOST_REQUEST_INTERVAL_SECONDS)
             )
+            await asyncio.sleep(delay_seconds)
 
     def _get_idle_seconds(self, url: str) -> float:
         """Return the time since any pending request to `url` transferred data. Probes do not count."""

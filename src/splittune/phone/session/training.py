@@ -279,7 +279,7 @@ class TrainingSession:
         reason = LeaveReason.FINISHED if self.is_finished else LeaveReason.SESSION_ENDED
         with outbox.take_update() as update:
             reply = await self._membership.leave_run(reason, update)
-        if update and (refusal := outbox.accept_reply(update, reply)):
+        if update and (refusal := outbox.accept_reply(update, reply, precedes_commit=True)):
             raise refusal
 
     def _has_unsent_gradient(self) -> bool:

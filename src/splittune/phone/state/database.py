@@ -196,9 +196,10 @@ class Database:
 
         So can a failed write of this connection, and after that every read, while the file is empty.
         """
-        if not self._path.exists():
+        try:
+            status = self._path.stat()
+        except (FileNotFoundError, NotADirectoryError):
             return None
-        status = self._path.stat()
         return status.st_ino, self._read_pragma("data_version") if status.st_size else 0
 
     def _read_pragma(self, pragma: str) -> Any:

@@ -299,9 +299,8 @@ class PhoneRun:
             self.progress.cautious_session_count -= self.expects_kill
 
     def record_update_receipt(self, receipt: Receipt) -> None:
-        """Commit the receipt."""
         self.progress.last_update_receipt = receipt
-        self.try_commit()
+        self.stage_run()
 
     def record_leave(self, request: LeaveRequest) -> None:
         progress = self.progress

@@ -256,7 +256,8 @@ class StepScheduler:
         if not step.is_saved:
             self._turns.start_turns([step.attempt.offer.attempt_id])
         step.wire_bytes += len(request.frame) + len(reply.frame) + HEAD_BYTES
-        if update and reply.update and (refusal := self._outbox.accept_reply(update, reply.update)):
+        accept_update = functools.partial(self._outbox.accept_reply, precedes_commit=True)
+        if update and reply.update and (refusal := accept_update(update, reply.update)):
             self._record_error(refusal)
         if admission is not None:
             step.successor = (admission, reply.admission or AdmitReply(()))

@@ -124,8 +124,13 @@ class UpdateOutbox:
                 self._unsent_updates.appendleft(update)
             raise
 
-    def accept_reply(self, update: UpdateRequest, reply: UpdateReply) -> RefusalError | None:
-        """Return the refusal if the update must be sent again."""
+    def accept_reply(
+        self, update: UpdateRequest, reply: UpdateReply, *, precedes_commit: bool = False
+    ) -> RefusalError | None:
+        """Return the refusal if the update must be sent again.
+
+        With `precedes_commit`, the caller commits the receipt. A kill before that only repeats the update.
+        """
         context = self._context
         if reply.refusal is not None:
             refusal = convert_refusal(reply.refusal)
@@ -138,6 +143,8 @@ class UpdateOutbox:
         if reply.receipt is not None:
             context.history.record_event(PhoneReceiptEvent(update_id=reply.receipt.attempt_id.hex()))
             context.run.record_update_receipt(reply.receipt)
+            if not precedes_commit:
+                context.run.try_commit()
             context.hooks.observe_stage(StepStage.PHONE_UPDATE_COMMITTED)
         return None
 
