@@ -76,3 +76,9 @@ def test_clock_that_steps_back_does_not_lengthen_the_wait(outage_seconds):
     leaders.now -= 3600
     leaders.lead_for_seconds(1)
     assert leaders.measure_wait_seconds() == pytest.approx(HINT_SECONDS * bool(outage_seconds), abs=2)
+
+
+def test_leader_without_phones_saves_ever_less_often():
+    hints = RetryHints(None, 0.0)
+    save_times = [now for now in range(3600) if hints.record_contact(False, now, idle_seconds=now)]
+    assert save_times[:3] == [10, 20, 30] and len(save_times) < 20

@@ -56,7 +56,7 @@ class FailureDetector:
         self._failed_claim_count = 0
 
     def should_claim(self, tip: LogTip, own_address: str, now: float) -> bool:
-        """Call it after each successful read of the log."""
+        """Call it after each successful read of the log, from the store or the leader."""
         if not self._silent_seconds and now > self._epoch_time + STABLE_TERM_SECONDS:
             self._short_term_count = 0
         previous, self._tip = self._tip, tip

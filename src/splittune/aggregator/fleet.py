@@ -148,11 +148,15 @@ class Fleet:
         member = self._members.get(shard_id)
         return None if member is None else StoredLease(member.lease, member.lease_number, member.process_id)
 
+    def has_lease(self, report: ShardReport) -> bool:
+        member = self._members.get(report.shard_id)
+        return member is not None and member.process_id == report.process_id
+
     def needs_new_lease(self, report: ShardReport) -> bool:
         """Only a process that has just started takes another's lease. Raises RefusalError for the others."""
-        member = self._members.get(report.shard_id)
-        if member and member.process_id == report.process_id:
+        if self.has_lease(report):
             return False
+        member = self._members.get(report.shard_id)
         has_released = self._former_processes.get((report.shard_id, report.process_id))
         if has_released:
             raise RefusalError(RefusalCode.STORE_UNAVAILABLE, "this process has released its lease")

@@ -19,6 +19,8 @@ from splittune.rpc.watermark import LedgerPosition
 
 POLL_SECONDS = 0.1
 RENEWAL_SECONDS = 0.25
+MAX_ENTRY_AGE_SECONDS = 0.4
+"""Renewals bring the log's entries. After this time without one, the follower reads the store."""
 
 
 class Following:
@@ -34,6 +36,7 @@ class Following:
         self.refused_probe_time = -math.inf
         """When this aggregator last told a shard that was searching for the leader that it does not lead."""
         self.other_writer_count = 0
+        self._entry_time = -math.inf
         self._leader = leader
         self._watermark = leader.transport.watermark
         self._detector = FailureDetector(random_source)
@@ -60,7 +63,8 @@ class Following:
         while not self._detector.should_claim(node.follower.tip, own_address, time.monotonic()):
             start_time = asyncio.get_running_loop().time()
             await asyncio.sleep(POLL_SECONDS)
-            await node.catch_up()
+            if time.monotonic() > self._entry_time + MAX_ENTRY_AGE_SECONDS:
+                await node.catch_up()
             address, transport = node.follower.tip.address, self._leader.transport
             if address and transport.get_receive_time(aggregation.decode_address(address)) >= start_time:
                 self._detector.record_heartbeat()
@@ -94,6 +98,8 @@ class Following:
         shard_contact_time = self.contact_time - renewal.shard_silence_seconds
         probe_time = self.contact_time if renewal.is_unknown_to_lost_shards else self.refused_probe_time
         self._detector.record_answer(isolated_seconds=probe_time - shard_contact_time)
+        is_complete = await node.apply_entries(renewal.entries, renewal.position)
+        self._entry_time = self.contact_time if is_complete else -math.inf
 
 
 async def _wait_for_other_claim(node: LedgerNode, address: str) -> None:

@@ -16,6 +16,7 @@ from splittune.aggregator.connections import RoundConnection
 from splittune.aggregator.fleet import Fleet, StoredLease
 from splittune.aggregator.run_leadership import RunLeadership
 from splittune.aggregator.served_run import ServedRun
+from splittune.commitlog.leader import IDLE_CHECK_INTERVAL_SECONDS
 from splittune.errors import (
     ConfigurationError,
     FrameError,
@@ -38,6 +39,8 @@ MAX_RENEWAL_GAP_SECONDS = 1.5
 """A shard renews its lease more often than this."""
 MAX_PING_GAP_SECONDS = 2.0
 """A follower that no shard has reached for longer gets the log only after a shard's next ping."""
+MAX_CONFIRMATION_AGE_SECONDS = IDLE_CHECK_INTERVAL_SECONDS + 0.25
+MAX_RENEWAL_ENTRY_BYTES = 2**20
 LEASE_KEY_PREFIX = "lease/"
 
 logger = logging.getLogger(__name__)
@@ -72,7 +75,6 @@ class Leadership:
             aggregation.RENEW_SHARD: self._renew_shard,
             aggregation.RELEASE_SHARD: self._release_shard,
             aggregation.DRAIN_SHARD: self._drain_in_order,
-            aggregation.RENEW_AGGREGATOR: self._renew_aggregator,
         }
         self._node = node
         self.connection = RoundConnection(node)
@@ -185,7 +187,29 @@ class Leadership:
             return aggregation.encode_message(await node.read_blobs(request))
         if method is aggregation.WRITE_BLOBS:
             return aggregation.encode_message(await node.write_blobs(request))
+        if method is aggregation.RENEW_AGGREGATOR:
+            node.apply(self._renew_aggregator, request)
+            await self._confirm_recently()
+            return aggregation.encode_message(self._build_aggregator_renewal(request))
+        if (
+            method is aggregation.RENEW_SHARD
+            and request
+            and request.is_idle
+            and self.fleet.has_lease(request)
+        ):
+            renewal = node.apply(self._renew_shard, request)
+            age_seconds = await self._confirm_recently()
+            return aggregation.encode_message(msgspec.structs.replace(renewal, age_seconds=age_seconds))
         return aggregation.encode_message(await node.call(self._handlers[method], request))
+
+    async def _confirm_recently(self) -> float:
+        """Return how long ago the store confirmed this leader and its state. An idle one sends no request."""
+        leader = self._require_leading_node().leader
+        now, confirmed_time = asyncio.get_running_loop().time(), leader.confirmed_time if leader else None
+        if confirmed_time is not None and now < confirmed_time + MAX_CONFIRMATION_AGE_SECONDS:
+            return now - confirmed_time
+        await self._node.confirm_leadership()
+        return 0.0
 
     def _encode_result(self, operation: Operation[..., Any], run_id: bytes, result: object) -> bytes:
         if isinstance(result, RunStatus):
@@ -243,7 +267,8 @@ class Leadership:
     async def _tick_periodically(self) -> NoReturn:
         while True:
             try:
-                await self._node.call(self._expire_leases)
+                self._node.apply(self._expire_leases)
+                await self._confirm_recently()
                 self.contact_time = time.monotonic()
                 self._node.apply(self._record_contact)
                 self.advance_watermark()
@@ -313,9 +338,7 @@ class Leadership:
         self.fleet.drain_shard(shard_id)
         self._save_lease(state, shard_id)
 
-    def _renew_aggregator(
-        self, state: LedgerState, report: aggregation.AggregatorReport
-    ) -> AggregatorRenewal:
+    def _renew_aggregator(self, state: LedgerState, report: aggregation.AggregatorReport) -> None:
         self.fleet.renew_aggregator(report.contact, time.monotonic(), is_writing=report.is_writing)
         # A follower that lacks another run, or that no shard reaches, would only hand the log back.
         served = [run.served for run in self._runs if not _has_ended(state, run.served.run_id)]
@@ -325,11 +348,17 @@ class Leadership:
             and report.loaded_run_ids >= {item.run_id for item in served}
             and (report.shard_silence_seconds < max_silence_seconds or not self.fleet.list_shards())
         )
+
+    def _build_aggregator_renewal(self, report: aggregation.AggregatorReport) -> AggregatorRenewal:
+        leader = self._require_leading_node().leader
         writer_count = self.fleet.count_writers() - report.is_writing + bool(self._count_busy_runs())
+        assert leader
         return AggregatorRenewal(
-            writer_count,
-            self.fleet.get_shard_silence_seconds(),
-            self.fleet.is_unknown_to_lost_shards(report.contact),
+            position=leader.position,
+            entries=leader.list_recent_entries(report.next_entry_index, MAX_RENEWAL_ENTRY_BYTES),
+            other_writer_count=writer_count,
+            shard_silence_seconds=self.fleet.get_shard_silence_seconds(),
+            is_unknown_to_lost_shards=self.fleet.is_unknown_to_lost_shards(report.contact),
         )
 
     def _save_lease(self, state: LedgerState, shard_id: str) -> None:

@@ -8,6 +8,8 @@ from splittune.protocol.refusals import MAX_BACKOFF_SECONDS, compute_max_backoff
 
 MIN_OUTAGE_SECONDS = 2.5
 SAVE_INTERVAL_SECONDS = 10.0
+IDLE_SAVE_RATIO = 4
+"""Of the time without phones to the interval. The next leader counts that interval as an outage."""
 
 
 class SavedHints(msgspec.Struct, frozen=True):
@@ -26,7 +28,7 @@ class RetryHints:
         self._expiry_time = min(self._saved.expiry_time, now + MAX_BACKOFF_SECONDS)
         self._pause_start_time = math.inf
 
-    def record_contact(self, is_paused: bool, now: float) -> SavedHints | None:
+    def record_contact(self, is_paused: bool, now: float, idle_seconds: float = 0.0) -> SavedHints | None:
         """Call whenever the store has confirmed the leader. Return a value that is due to be saved."""
         if (step_seconds := now - self._contact_time) < 0:
             # The clock was set back.
@@ -37,7 +39,8 @@ class RetryHints:
         if is_paused or outage_seconds > MIN_OUTAGE_SECONDS:
             self._expiry_time = max(self._expiry_time, now + compute_max_backoff_seconds(outage_seconds))
         self._contact_time = now
-        is_recent = abs(now - self._saved.contact_time) < SAVE_INTERVAL_SECONDS
+        interval_seconds = max(SAVE_INTERVAL_SECONDS, idle_seconds / IDLE_SAVE_RATIO)
+        is_recent = abs(now - self._saved.contact_time) < interval_seconds
         if is_recent and self._expiry_time < self._saved.expiry_time + SAVE_INTERVAL_SECONDS / 4:
             return None
         self._saved = SavedHints(now, max(self._expiry_time, now))

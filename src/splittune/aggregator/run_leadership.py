@@ -37,6 +37,7 @@ class RunLeadership:
         self.shards: Sequence[ShardLease] = ()
         """A copy of the fleet's list, for the threads that commit rounds."""
         self._outage_end_time = -math.inf
+        self._busy_time = time.monotonic()
         self._state = state
         self._ledger = ledger
         self._has_lost_version = self._has_logged_halt = False
@@ -86,6 +87,8 @@ class RunLeadership:
     def record_shards(self, shards: Sequence[ShardLease], had_phones: bool) -> None:
         """`had_phones` describes the shards before the last leases expired."""
         self.shards = shards
+        if had_phones:
+            self._busy_time = time.monotonic()
         if shards:
             self._outage_end_time = -math.inf
         elif had_phones:
@@ -102,7 +105,7 @@ class RunLeadership:
             logger.error("ledger_rollback: %s (run %s)", lifecycle.halt_reason, self._ledger.run_id.hex())
             self._has_logged_halt = True
         is_refusing = lifecycle.state is RunState.PAUSED or time.monotonic() < self._outage_end_time
-        saved = self._hints.record_contact(is_refusing, time.time())
+        saved = self._hints.record_contact(is_refusing, time.time(), time.monotonic() - self._busy_time)
         if lifecycle.state not in (RunState.OPEN, RunState.PAUSED):
             deployment.write_metadata(state, self._hints_key, None)
         elif saved is not None:

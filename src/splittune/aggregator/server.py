@@ -250,7 +250,10 @@ class AggregatorServer:
     def _build_report(self, contact: AggregatorContact) -> AggregatorReport:
         loaded_ids = frozenset(run_id for run_id, run in self._runs.items() if run.create_committers.done())
         silence_seconds = time.monotonic() - self._shard_request_time
-        return AggregatorReport(contact, loaded_ids, bool(self._count_busy_runs()), silence_seconds)
+        next_index = self._node.position.index + 1
+        return AggregatorReport(
+            contact, loaded_ids, bool(self._count_busy_runs()), silence_seconds, next_index
+        )
 
     def _drop_runs(self, run_ids: set[bytes]) -> None:
         for run_id in run_ids:

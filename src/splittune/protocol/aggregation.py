@@ -6,6 +6,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 
 import msgspec
 
+from splittune.commitlog import LogPosition
 from splittune.errors import FrameError, RefusalCode
 from splittune.files import DECODE_ERRORS
 from splittune.ledger.encoding import decode_value, encode_value
@@ -108,6 +109,8 @@ class ShardReport(msgspec.Struct, frozen=True, kw_only=True):
     """Those that the shard is ready to serve."""
     membership_number: int = 0
     """Of the last `Membership` that the shard has applied."""
+    is_idle: bool = False
+    """Whether the reply may rest on the store's last confirmation of the leader, instead of a new one."""
 
 
 class Membership(msgspec.Struct, frozen=True):
@@ -129,6 +132,8 @@ class Renewal(msgspec.Struct, frozen=True):
     """For each run, those of `membership.shards` that serve it, with its loads, and the unreported ones."""
     shares: dict[bytes, Shares] = {}
     """A run that is missing keeps its shares."""
+    age_seconds: float = 0.0
+    """The renewal counts as if it had begun this much earlier."""
 
 
 class AggregatorReport(msgspec.Struct, frozen=True):
@@ -139,9 +144,14 @@ class AggregatorReport(msgspec.Struct, frozen=True):
     """Whether it has recently committed a submission."""
     shard_silence_seconds: float = math.inf
     """Since a shard's last request to it."""
+    next_entry_index: int = 0
+    """Of the first entry that it has not applied."""
 
 
-class AggregatorRenewal(msgspec.Struct, frozen=True):
+class AggregatorRenewal(msgspec.Struct, frozen=True, kw_only=True):
+    position: LogPosition
+    entries: list[bytes]
+    """Committed ones from the report's index on. They may end before `position`."""
     other_writer_count: int
     """Of the other aggregators with `is_writing`."""
     shard_silence_seconds: float

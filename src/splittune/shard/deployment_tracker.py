@@ -169,11 +169,12 @@ class DeploymentTracker:
         has_failed = False
         while True:
             start_time = time.monotonic()
+            is_requested = self._refresh_requested.is_set()
             self._refresh_requested.clear()
             try:
                 # A lease attracts phones, so the shard first reads the revocations and the secrets.
                 report = build_report() if self.has_view else None
-                renewal = await self._renew_lease(report, start_time)
+                renewal = await self._renew_lease(report, start_time, is_requested)
                 if report is not None:
                     on_renewal(report, renewal)
                 has_failed, self._lost_log_reason = False, None
@@ -203,10 +204,13 @@ class DeploymentTracker:
                 await self._refresh_requested.wait()
         await asyncio.sleep(compute_delay(MIN_REFRESH_SECONDS, MAX_FLEET_REFRESHES_PER_SECOND))
 
-    async def _renew_lease(self, report: ShardReport | None, start_time: float) -> Renewal:
+    async def _renew_lease(
+        self, report: ShardReport | None, start_time: float, is_requested: bool = True
+    ) -> Renewal:
         leader = self.store.leader
         if report is not None:
-            report = replace(report, membership_number=self.shard_list.membership_number)
+            is_idle = not (is_requested or any(run.phone_count for run in report.runs.values()))
+            report = replace(report, membership_number=self.shard_list.membership_number, is_idle=is_idle)
         renewal = await leader.call_method(aggregation.RENEW_SHARD, report, MAX_VIEW_AGE_SECONDS)
         view, membership = renewal.view, renewal.membership
         self.shard_list.apply_membership(membership, renewal.run_shards)
@@ -235,7 +239,7 @@ class DeploymentTracker:
             self._unlisted_phone_ids = set()
         if not self.has_recent_view:
             self._on_outage_end()
-        self.view, self._view_time = view, start_time
+        self.view, self._view_time = view, max(start_time - renewal.age_seconds, self._view_time)
         return renewal
 
     def _adopt_generation(self, view: DeploymentView) -> None:
