@@ -3,7 +3,7 @@
     python -m benchmarks.scale.store_load --blobs-per-second 200 --blob-bytes 20000
     python -m benchmarks.scale.store_load --earlier-entries 60000 --replace-member
 
-A real leader commits each blob, reads it once, and removes it a second later. Followers read every entry.
+A real leader commits each blob, reads it once, and then removes it. Followers read every entry.
 The output is one JSON object. With `--replace-member`, the last member then loses its disk.
 """
 
@@ -33,7 +33,6 @@ from splittune.replica.status import read_member_statuses
 from splittune.simulation.replicated_store import ReplicatedStore
 
 RECORD_BYTES = 5000
-BLOB_LIFETIME_SECONDS = 1.0
 FOLLOWER_INTERVAL_SECONDS = 0.1
 MAX_PENDING_BLOB_COUNT = 64
 MAX_REPAIR_SECONDS = 300
@@ -68,6 +67,7 @@ class Load:
         self._store, self._arguments = store, arguments
         self._durations = collections.defaultdict(list)
         self._failure_count = 0
+        self._removed_names = []
 
     def open_stores(self):
         return StoreSet(open_object_stores(StoreSettings(url=self._store.url)), "run/")
@@ -78,13 +78,19 @@ class Load:
         self._durations[name].append(time.monotonic() - start_time)
         return result
 
+    async def wait_for_next_entry(self):
+        """Otherwise a faster store would get more entries."""
+        await asyncio.sleep(-time.monotonic() % (1 / self._arguments.entries_per_second))
+
     async def use_blob(self, leader, content):
         try:
             name = await self.time_call("put", write_blob(leader.stores, content, leader.position.index))
-            leader.submit(bytes(RECORD_BYTES), [name])
+            await self.wait_for_next_entry()
+            leader.submit(bytes(RECORD_BYTES), [name], self._removed_names)
+            self._removed_names.clear()
             await self.time_call("commit", leader.commit())
             await self.time_call("get", read_blob(leader.stores, name))
-            asyncio.get_running_loop().call_later(BLOB_LIFETIME_SECONDS, leader.submit, b"", [], [name])
+            self._removed_names.append(name)
         except StoreUnavailableError:
             self._failure_count += 1
 
@@ -162,6 +168,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--blobs-per-second", type=float, default=200)
     parser.add_argument("--blob-bytes", type=int, default=20_000, help="1800000 for pythia-1b's sums")
+    parser.add_argument("--entries-per-second", type=float, default=50, help="a target")
     parser.add_argument("--followers", type=int, default=5)
     parser.add_argument("--earlier-entries", type=int, default=0)
     parser.add_argument("--replace-member", action="store_true")

@@ -1,27 +1,38 @@
 import asyncio
-from types import SimpleNamespace
+import threading
 
-from aiohttp import web
-from aiohttp.test_utils import TestClient, TestServer
+import pytest
 
-from splittune.objects.cache_member import CACHE_PATH
-from splittune.objects.replica_protocol import PATH_PREFIX
+from splittune.errors import StoreUnavailableError
+from splittune.objects.cache import CacheChanges
+from splittune.objects.cache_directory import DirectoryCache
+from splittune.objects.cache_member import MemberCache
 from splittune.replica import cache_api
+from tests.replica.serving import serve_routes, wait_for_condition
 
 
-def test_member_refuses_transfers_while_it_uses_over_half_a_core_but_still_deletes(tmp_path, monkeypatch):
-    times = SimpleNamespace(wall=0.0, cpu=0.0)
-    clock = SimpleNamespace(monotonic=lambda: times.wall, process_time=lambda: times.cpu)
-    monkeypatch.setattr(cache_api, "time", clock)
-    application, path = web.Application(), PATH_PREFIX + CACHE_PATH
-    application.add_routes(cache_api.CacheApi(tmp_path).list_routes())
+def test_overloaded_cache_refuses_writes_but_still_reads_and_deletes(tmp_path, monkeypatch):
+    may_write, waiting_names, write_file = threading.Event(), [], DirectoryCache._write_file
+
+    def write_slowly(cache, name, content):
+        waiting_names.append(name)
+        return may_write.wait() and write_file(cache, name, content)
 
     async def send_requests():
-        async with TestClient(TestServer(application, host="127.0.0.1")) as client:
-            for core_fraction, expected_status in ((0.4, 200), (1.0, 503), (0.6, 503), (0.1, 200)):
-                times.wall, times.cpu = times.wall + 10, times.cpu + 10 * core_fraction
-                assert (await client.put(path + "objects/a/b", data=b"content")).status == expected_status
-                assert (await client.get(path + "objects/a/b")).status == expected_status
-                assert (await client.post(path + "deletions", data=b"\x91\xa3a/b")).status == 200
+        async with serve_routes(cache_api.CacheApi(tmp_path).routes) as (_, client):
+            cache = MemberCache(client)
+            assert await cache.apply_changes(CacheChanges([], [], {"a/b": b"1", "a/c": b"2"})) == [True] * 2
+            monkeypatch.setattr(DirectoryCache, "_write_file", write_slowly)
+            names = [f"b/{index}" for index in range(cache_api.MAX_WRITE_COUNT)]
+            writes = asyncio.gather(*(cache.put_object(name, b"") for name in names))
+            try:
+                await wait_for_condition(lambda: len(waiting_names) == len(names))
+                monkeypatch.setattr(cache_api, "MAX_WRITE_WAIT_SECONDS", 0)
+                with pytest.raises(StoreUnavailableError, match="overloaded"):
+                    await cache.apply_changes(CacheChanges([], ["a/b"], {"a/d": b"3"}))
+                assert (await cache.list_page("a/"), await cache.get_object("a/c")) == (["a/c"], b"2")
+            finally:
+                may_write.set()
+            assert all(await writes)
 
     asyncio.run(send_requests())

@@ -4,7 +4,6 @@ import asyncio
 import ssl
 import threading
 
-import aiohttp
 import pytest
 
 from splittune.config.replicated_store import MemberAddress
@@ -12,8 +11,8 @@ from splittune.errors import StoreUnavailableError
 from splittune.objects.files import ObjectDirectory
 from splittune.objects.interface import seal_object
 from splittune.objects.opening import open_replica_clients
+from splittune.objects.replica_client import ReplicaClient
 from splittune.objects.replica_protocol import (
-    PATH_PREFIX,
     build_store_url,
     create_tls_context,
     derive_password,
@@ -118,14 +117,16 @@ def test_connections_need_the_secret_on_both_sides(store):
     stranger.verify_mode = ssl.CERT_NONE
 
     async def read_status(context):
-        async with aiohttp.ClientSession() as session:
-            return (await session.get(f"https://{settings.address}{PATH_PREFIX}status", ssl=context)).status
+        client = ReplicaClient(settings.address, context, 60, {})
+        try:
+            return await client.read_status()
+        finally:
+            await client.close()
 
-    assert (
-        asyncio.run(read_status(create_tls_context(derive_password(settings.secret), is_server=False))) == 200
-    )
+    own_context = create_tls_context(derive_password(settings.secret), is_server=False)
+    assert asyncio.run(read_status(own_context)).metrics
     for context in (anonymous, stranger):
-        with pytest.raises(aiohttp.ClientError):
+        with pytest.raises(StoreUnavailableError):
             asyncio.run(read_status(context))
 
 

@@ -6,8 +6,7 @@ import msgspec
 
 from splittune.objects.cache import CacheChanges
 from splittune.objects.replica_client import ReplicaClient
-
-CACHE_PATH = "cache/"
+from splittune.objects.replica_protocol import Method, Request
 
 
 class MemberCache:
@@ -20,23 +19,20 @@ class MemberCache:
         self._client = client
 
     async def put_object(self, name: str, content: bytes) -> bool:
-        reply = await self._client.send_request("PUT", f"{CACHE_PATH}objects/{name}", content)
-        return msgspec.msgpack.decode(reply, type=bool)
+        return (await self.apply_changes(CacheChanges([], [], {name: content})))[0]
 
     async def get_object(self, name: str) -> bytes | None:
-        return await self._client.send_request("GET", f"{CACHE_PATH}objects/{name}") or None
+        return await self._client.send_request(Request(Method.CACHE_GET, name)) or None
 
     async def list_page(self, prefix: str, start_after: str = "") -> list[str]:
-        path = f"{CACHE_PATH}names"
-        reply = await self._client.send_request("GET", path, prefix=prefix, start_after=start_after)
+        reply = await self._client.send_request(Request(Method.CACHE_LIST, "", prefix, start_after))
         return msgspec.msgpack.decode(reply, type=list[str])
 
     async def delete_objects(self, names: Sequence[str]) -> None:
-        await self._client.send_request("POST", f"{CACHE_PATH}deletions", msgspec.msgpack.encode(names))
+        await self.apply_changes(CacheChanges([], list(names), {}))
 
     async def apply_changes(self, changes: CacheChanges) -> list[bool]:
-        body = msgspec.msgpack.encode(changes)
-        reply = await self._client.send_request("POST", f"{CACHE_PATH}changes", body)
+        reply = await self._client.send_request(Request(Method.CACHE_CHANGE), msgspec.msgpack.encode(changes))
         return msgspec.msgpack.decode(reply, type=list[bool])
 
     async def close(self) -> None:

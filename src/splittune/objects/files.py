@@ -8,6 +8,7 @@ import itertools
 import os
 import re
 import secrets
+import sys
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -59,6 +60,23 @@ class ObjectDirectory:
         try:
             return self.get_path(name).read_bytes()
         except FileNotFoundError:
+            return None
+
+    def read_recent_object(self, name: str, max_bytes: int) -> bytes | None:
+        """Return a file that this process has just used, with zeros for what Linux has not cached."""
+        if name not in self._durable_names or sys.platform != "linux":
+            return None
+        try:
+            # An update of the access time could wait for the journal.
+            descriptor = os.open(f"{self.path}/{_format_relative_path(name)}", os.O_RDONLY | os.O_NOATIME)
+            try:
+                if (size := os.fstat(descriptor).st_size) > max_bytes:
+                    return None
+                content = bytearray(size)
+                return bytes(content) if os.preadv(descriptor, [content], 0, os.RWF_NOWAIT) else None
+            finally:
+                os.close(descriptor)
+        except OSError:
             return None
 
     def delete_objects(self, names: Iterable[str], required_name: str = "") -> bool:

@@ -6,6 +6,7 @@ with an empty disk needs only the secret, and a client only the URL.
 
 import contextlib
 import datetime
+import enum
 import hmac
 import os
 import ssl
@@ -20,13 +21,48 @@ from splittune.config.replicated_store import MemberAddress
 from splittune.config.store_url import REPLICAS_PREFIX
 from splittune.objects.interface import Listing
 
-PATH_PREFIX = "/v2/"
-MEMBER_HEADER = "Splittune-Member"
-"""Each reply names its member, so that a client never counts one as two."""
+RELEASE_MISMATCH_MESSAGE = "it has another protocol; the members and their clients need the same release"
 CACHE_ALPN_PROTOCOL = "splittune-cache"
 """A client of the cache offers it in its first TLS message, which is not encrypted."""
 PAGE_NAME_COUNT = 5000
 """The most names in a request, and in a page of a listing apart from a log's newest ones."""
+
+
+class Method(enum.Enum):
+    """A member refuses one that it does not know, so a changed request or reply needs a new value."""
+
+    PUT = 1
+    PUT_AND_LIST = 2
+    GET = 3
+    GET_BATCH = 4
+    LIST = 5
+    LIST_ADDED = 6
+    DELETE = 7
+    SELECT_DELETED = 8
+    CLEAR_TOMBSTONES = 9
+    CONFIRM_BOOT = 10
+    STATUS = 11
+    CACHE_GET = 12
+    CACHE_LIST = 13
+    CACHE_CHANGE = 14
+
+
+class Request(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """The head of a request. Its body has the object, or the names."""
+
+    method: Method
+    name: str = ""
+    """For `DELETE`, the object without which the member deletes nothing."""
+    prefix: str = ""
+    start_after: str = ""
+    """For `LIST_ADDED`, the cursor."""
+    boot_id: str = ""
+
+
+class ReplyHead(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    member: str
+    """Each reply names its member, so that a client never counts one as two."""
+    error: str | None = None
 
 
 class NamePage(msgspec.Struct, frozen=True):

@@ -11,14 +11,13 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
-from aiohttp import web
 
 from splittune.event_loop import run_server_loop
 from splittune.objects.replica_protocol import create_tls_context
 from splittune.processes import exit_with_parent
-from splittune.replica.api import READ_BUFFER_BYTES, create_application
 from splittune.replica.cache_api import CacheApi
-from splittune.replica.listener import ConnectionServer, wait_until_readable
+from splittune.replica.listener import wait_until_readable
+from splittune.replica.server import RequestServer
 
 logger = logging.getLogger(__name__)
 
@@ -66,11 +65,8 @@ class CacheProcess:
 
 
 async def _serve_connections(channel: socket.socket, directory: str, member_name: str, password: str) -> None:
-    application = create_application(member_name)
-    application.add_routes(CacheApi(Path(directory)).list_routes())
-    runner = web.AppRunner(application, access_log=None, read_bufsize=READ_BUFFER_BYTES)
-    await runner.setup()
-    server = ConnectionServer(runner, create_tls_context(password, is_server=True))
+    context = create_tls_context(password, is_server=True)
+    server = RequestServer(member_name, CacheApi(Path(directory)).routes, context)
     channel.setblocking(False)
     while True:
         await wait_until_readable(channel)
@@ -79,7 +75,7 @@ async def _serve_connections(channel: socket.socket, directory: str, member_name
             if not message:
                 os._exit(0)
             for descriptor in descriptors:
-                server.add_connection(socket.socket(fileno=descriptor))
+                server.start_task(server.serve_connection(socket.socket(fileno=descriptor)))
 
 
 def main() -> None:

@@ -1,4 +1,4 @@
-"""A member's disk: its objects, a reserve of space, and the identity of its store. The methods block."""
+"""A member's disk: its objects, a reserve of space, and the identity of its store. Most methods block."""
 
 import contextlib
 import errno
@@ -21,6 +21,7 @@ CLAIM_RESERVE_BYTES = RESERVE_BYTES // 2
 """Entries cannot release this part. They need only a majority, but a claim can need every member."""
 RELEASE_BYTES = 64 * 2**10
 """Released beyond an object's size, for directories and for the entries that follow a claim."""
+MAX_UNTHREADED_READ_BYTES = 2**17
 RESERVE_FILE_NAME = "reserve"
 OBJECTS_DIRECTORY_NAME = "objects"
 
@@ -98,6 +99,11 @@ class MemberDisk:
         if sealed is not None and not is_intact(name, sealed):
             raise OSError(errno.EIO, "its checksum is incorrect")
         return sealed
+
+    def read_cached_object(self, name: str) -> bytes | None:
+        """Return a small, intact object if that needs no disk, since a thread costs more than the read."""
+        sealed = self.objects.read_recent_object(name, MAX_UNTHREADED_READ_BYTES)
+        return sealed if sealed and is_intact(name, sealed) else None
 
     def has_intact_object(self, name: str) -> bool:
         try:

@@ -9,10 +9,8 @@ import sys
 import time
 from collections.abc import Callable
 
-from aiohttp import web
-
 from splittune.config.replicated_store import MemberSettings
-from splittune.event_loop import cancel_requests_at_shutdown, run_server_loop
+from splittune.event_loop import run_server_loop
 from splittune.files import lock_directory, replace_file
 from splittune.futures import run_until_first_ends
 from splittune.monitoring import serve_monitoring
@@ -25,13 +23,14 @@ from splittune.objects.replica_protocol import (
     derive_password,
 )
 from splittune.processes import raise_open_file_limit
-from splittune.replica.api import READ_BUFFER_BYTES, MemberApi
+from splittune.replica.api import MemberApi
 from splittune.replica.cache_process import CacheProcess
 from splittune.replica.disk import MemberDisk
-from splittune.replica.listener import ConnectionServer, open_listener
+from splittune.replica.listener import accept_forever, open_listener
 from splittune.replica.member import Member
 from splittune.replica.repair import MAX_LAG_SECONDS, Repairer
 from splittune.replica.scrub import Scrubber
+from splittune.replica.server import RequestServer
 
 logger = logging.getLogger(__name__)
 
@@ -65,9 +64,7 @@ class _MemberProcess:
         self._member = Member(self._disk)
         self._peers = create_replica_clients(settings.peers, self._password, settings.peer_timeout_seconds)
         self._repairer = Repairer(self._member, self._peers)
-        self._api = MemberApi(
-            self._member, str(settings.address), self._update_status, lambda: self._repairer.was_complete
-        )
+        self._api = MemberApi(self._member, self._update_status, lambda: self._repairer.was_complete)
         self._scrubber = Scrubber(self._member, self._repairer)
         self._cache = CacheProcess(disk.directory, str(settings.address), self._password)
         self._disk_error = ""
@@ -85,15 +82,13 @@ class _MemberProcess:
         self._probe_disk()
         with contextlib.suppress(OSError):
             self._disk.objects.delete_partial_files(0)
-        cancel_requests_at_shutdown(self._api.application, 1.0)
-        runner = web.AppRunner(self._api.application, access_log=None, read_bufsize=READ_BUFFER_BYTES)
+        context = create_tls_context(self._password, is_server=True)
+        server = RequestServer(str(settings.address), self._api.routes, context)
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(self._member.close)
             for peer in self._peers:
                 stack.push_async_callback(peer.close)
-            await runner.setup()
-            stack.push_async_callback(runner.cleanup)
-            server = ConnectionServer(runner, create_tls_context(self._password, is_server=True))
+            stack.push_async_callback(server.close)
             listener = stack.enter_context(open_listener(settings.listen_host, settings.address.port))
             stack.enter_context(
                 serve_monitoring(
@@ -107,7 +102,7 @@ class _MemberProcess:
             await run_until_first_ends(
                 stop.wait(),
                 self._cache.run_forever(),
-                server.accept_forever(listener, self._cache.send_connection),
+                accept_forever(listener, server, self._cache.send_connection),
                 self._repairer.repair_forever(),
                 self._scrubber.scan_forever(),
                 self._scrubber.scrub_forever(),
