@@ -57,7 +57,7 @@ def compile_kernel(**options: Any) -> Callable[[Callable], Callable]:
         # numba checks only a kernel's own file, and would keep the old code of a callee in another.
         # The cache's file names include this name, so a change in any kernel's file now invalidates them all.
         function.__qualname__ += f"_{_SOURCE_CHECKSUM:08x}"
-        kernel = numba.njit(nogil=True, error_model="numpy", **options)(function)
+        kernel = numba.njit(nogil=True, error_model="numpy", no_cfunc_wrapper=True, **options)(function)
         # numba raises RuntimeError if no cache directory is writable. Each process then compiles the kernel.
         with contextlib.suppress(RuntimeError):
             kernel._cache = _OptionalCache(function)

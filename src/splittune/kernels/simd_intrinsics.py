@@ -14,6 +14,7 @@ from numba.extending import intrinsic, models, overload, register_model
 from splittune.kernels.simd import LANE_COUNT
 
 _LLVM_VECTOR = ir.VectorType(ir.FloatType(), LANE_COUNT)
+_LLVM_INTEGERS = ir.VectorType(ir.IntType(32), LANE_COUNT)
 _ARRAY = types.float32[::1]
 
 
@@ -98,10 +99,29 @@ def _emit_maxima(builder: Any, left: Any, right: Any) -> Any:
 select_maxima = _define_intrinsic(_VECTOR(_VECTOR, _VECTOR))(_emit_maxima)
 
 
+@_define_intrinsic(_VECTOR(_VECTOR, _VECTOR))
+def select_larger_magnitudes(builder: Any, left: Any, right: Any) -> Any:
+    """`select_maxima` of non-negative lanes. As integers, they take one cycle instead of four."""
+    is_greater = builder.icmp_signed(
+        ">", *(builder.bitcast(vector, _LLVM_INTEGERS) for vector in (left, right))
+    )
+    return builder.select(is_greater, left, right)
+
+
+@_define_intrinsic(types.uint16(types.int32[::1], types.intp, types.int32))
+def load_bit_mask(builder: Any, array: Any, index: Any, bit: Any) -> Any:
+    """Return a mask whose bit `i` is set if `array[index + i] & bit` is not 0."""
+    pointer = builder.bitcast(_get_vector_pointer(builder, array, index), _LLVM_INTEGERS.as_pointer())
+    bits = builder.insert_element(_LLVM_INTEGERS(None), bit, ir.IntType(32)(0))
+    masked = builder.and_(
+        builder.load(pointer, align=4), _select_lanes(builder, bits, bits, [0] * LANE_COUNT)
+    )
+    return builder.bitcast(builder.icmp_unsigned("!=", masked, _LLVM_INTEGERS(None)), ir.IntType(LANE_COUNT))
+
+
 @_define_intrinsic(_VECTOR(_VECTOR))
 def compute_magnitudes(builder: Any, vector: Any) -> Any:
-    integer_type = ir.VectorType(ir.IntType(32), LANE_COUNT)
-    bits = builder.and_(builder.bitcast(vector, integer_type), integer_type([0x7FFFFFFF] * LANE_COUNT))
+    bits = builder.and_(builder.bitcast(vector, _LLVM_INTEGERS), _LLVM_INTEGERS([0x7FFFFFFF] * LANE_COUNT))
     return builder.bitcast(bits, _LLVM_VECTOR)
 
 
@@ -134,9 +154,8 @@ def find_max_lane(builder: Any, vector: Any) -> Any:
 @_define_intrinsic(types.UniTuple(_VECTOR, 2)(_VECTOR))
 def split_exponents(builder: Any, biased_exponents: Any) -> Any:
     """Return `2 ** (floor(x) - 127)` and `x - floor(x)`, for lanes `x` from 1 to 254."""
-    integer_type = ir.VectorType(ir.IntType(32), LANE_COUNT)
-    integers = builder.fptosi(biased_exponents, integer_type)
-    powers = builder.bitcast(builder.shl(integers, integer_type([23] * LANE_COUNT)), _LLVM_VECTOR)
+    integers = builder.fptosi(biased_exponents, _LLVM_INTEGERS)
+    powers = builder.bitcast(builder.shl(integers, _LLVM_INTEGERS([23] * LANE_COUNT)), _LLVM_VECTOR)
     fractions = builder.fsub(biased_exponents, builder.sitofp(integers, _LLVM_VECTOR))
     return cgutils.pack_array(builder, [powers, fractions])
 

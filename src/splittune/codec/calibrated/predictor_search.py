@@ -27,7 +27,7 @@ from splittune.kernels.simd import (
     count_set_bits,
     count_trailing_zeros,
     load_vector,
-    select_maxima,
+    select_larger_magnitudes,
     store_vector,
 )
 
@@ -117,7 +117,7 @@ def _find_candidates(scores: Float32Matrix, count: int) -> Int64Matrix:
         # `count` entries reach the `count`th largest of the lanes' maxima, and few others do.
         maxima = broadcast_value(np.float32(0))
         for start in range(row * width, (row + 1) * width, LANE_COUNT):
-            maxima = select_maxima(compute_magnitudes(load_vector(entries, start)), maxima)
+            maxima = select_larger_magnitudes(compute_magnitudes(load_vector(entries, start)), maxima)
         store_vector(lane_maxima, 0, maxima)
         threshold = np.float32(np.inf)
         for value in lane_maxima:

@@ -128,7 +128,7 @@ def write_labels(writer: SymbolWriter, labels: np.ndarray) -> None:
 
 def read_labels(reader: SymbolReader, row_count: int) -> np.ndarray:
     is_first = reader.read_uniform(row_count, 2) > 0
-    labels, later_rows = is_first.cumsum(dtype=np.int64) - 1, (~is_first).nonzero()[0]
+    labels, later_rows = is_first.astype(np.int64).cumsum() - 1, (~is_first).nonzero()[0]
     earlier_labels = read_indexes(reader, len(later_rows))
     if (earlier_labels > labels[later_rows]).any():
         raise FrameError("a row names a group that no earlier row has")

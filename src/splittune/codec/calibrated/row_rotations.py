@@ -24,7 +24,7 @@ from splittune.kernels.simd import (
     find_max_lane,
     load_vector,
     multiply_unfused,
-    select_maxima,
+    select_larger_magnitudes,
     store_vector,
 )
 
@@ -113,7 +113,7 @@ def _find_index(values: np.ndarray, maximum: np.float32) -> int:
 def _find_maximum(values: np.ndarray) -> int:
     maxima = broadcast_value(np.float32(0))
     for start in range(0, len(values), LANE_COUNT):
-        maxima = select_maxima(load_vector(values, start), maxima)
+        maxima = select_larger_magnitudes(load_vector(values, start), maxima)
     return _find_index(values, find_max_lane(maxima))
 
 
@@ -125,7 +125,7 @@ def _score_partners(entries: np.ndarray, row: int, inverse_energies: np.ndarray,
         products = load_vector(entries, row * len(scores) + start)
         vector = products * products * load_vector(inverse_energies, start)
         store_vector(scores, start, vector)
-        maxima = select_maxima(vector, maxima)
+        maxima = select_larger_magnitudes(vector, maxima)
     return find_max_lane(maxima)
 
 

@@ -20,6 +20,7 @@ from splittune.kernels.simd import (
     broadcast_value,
     compare_greater,
     interleave_vectors,
+    load_bit_mask,
     load_vector,
     negate_lanes,
     select_maxima,
@@ -53,6 +54,31 @@ _RESIDUE_MASKS = tuple(
 )
 """Bits 0 and 1 of the residue after a path bit of 0, in states 0 to 15. State bit 4 changes neither,
 and state bit 5 inverts bit 0."""
+
+
+def _advance_syndrome(syndrome: int, differences: int) -> int:
+    """Return the next 16 integers' parities, and above them the parity checks that are then pending.
+
+    Bit `i` of `differences` is set if bits 0 and 1 of magnitude `i` differ. Bit 1 of its integer is that plus
+    the parity, so the result is linear modulo 2 in both arguments.
+    """
+    parities = 0
+    for index in range(LANE_COUNT):
+        parity = syndrome & 1
+        high_bit = differences >> index & 1 ^ parity
+        syndrome = (syndrome ^ parity * _PARITY_CHECKS[0] ^ high_bit * _PARITY_CHECKS[1]) >> 1
+        parities |= parity << index
+    return syndrome << LANE_COUNT | parities
+
+
+_SYNDROME_TERMS = np.array(
+    [
+        [_advance_syndrome(byte, 0) for byte in range(256)],
+        [_advance_syndrome(0, byte) for byte in range(256)],
+        [_advance_syndrome(0, byte << 8) for byte in range(256)],
+    ],
+    np.uint32,
+)
 
 
 @compile_kernel()
@@ -178,13 +204,19 @@ def search_lattice_point(values: np.ndarray, step_size: float, magnitudes: np.nd
 
 @compile_kernel()
 def expand_lattice_point(values: np.ndarray, gain: float, magnitudes: np.ndarray) -> None:
-    """Fill `values` with `gain` times the lattice point. `syndrome` holds the pending parity checks."""
-    syndrome = 0
+    """Fill `values` with `gain` times the lattice point. A magnitude with the wrong parity is negative."""
     for index in range(len(values)):
-        parity = syndrome & 1
-        integer = magnitudes[index] ^ -((magnitudes[index] ^ parity) & 1)
-        values[index] = np.float32(gain) * (np.float32(integer) + np.float32(0.5))
-        syndrome = (syndrome ^ -parity & _PARITY_CHECKS[0] ^ -(integer >> 1 & 1) & _PARITY_CHECKS[1]) >> 1
+        values[index] = np.float32(gain) * (np.float32(magnitudes[index]) + np.float32(0.5))
+    terms = np.uint32(0)
+    for start in range(0, len(values), LANE_COUNT):
+        low_bits = load_bit_mask(magnitudes, start, np.int32(1))
+        differences = np.uint16(low_bits ^ load_bit_mask(magnitudes, start, np.int32(2)))
+        terms = np.uint32(
+            _SYNDROME_TERMS[0, np.uint8(terms >> LANE_COUNT)]
+            ^ _SYNDROME_TERMS[1, np.uint8(differences)]
+            ^ _SYNDROME_TERMS[2, np.uint8(differences >> 8)]
+        )
+        store_vector(values, start, negate_lanes(load_vector(values, start), np.uint16(low_bits ^ terms)))
 
 
 @compile_kernel()

@@ -152,7 +152,7 @@ class SymbolReader:
 
     def read_differences(self, count: int) -> np.ndarray:
         """Return an int64 vector."""
-        return self.read((count,)).cumsum(dtype=np.int64)
+        return self.read((count,)).astype(np.int64).cumsum()
 
     def read_matrix(self, shape: tuple[int, int], dither: np.ndarray | None = None) -> np.ndarray:
         if math.prod(shape) == 0:
