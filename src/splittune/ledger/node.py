@@ -140,6 +140,7 @@ class LedgerNode:
                     self._writer.apply(LedgerState.end_format_5)
                     leader.request_snapshot()
                 self._leader_task = suppress_exception_log(asyncio.create_task(self._lead(self._writer)))
+                self._leader_task.add_done_callback(self._forget_leader_task)
 
     async def run_leader(self) -> NoReturn:
         """Wait until it has stopped leading, and raise the reason: NotLeaderError or LedgerRollbackError."""
@@ -227,6 +228,11 @@ class LedgerNode:
         if not self._writer and time.monotonic() > self._catch_up_time + MAX_POSITION_AGE_SECONDS:
             await self.catch_up()
         return self.position.index
+
+    def _forget_leader_task(self, task: asyncio.Task[NoReturn]) -> None:
+        """Its exception's traceback would keep the former state in memory."""
+        if self._leader_task is task:
+            self._leader_task = None
 
     def _require_writer(self) -> StateWriter:
         if self._writer is None:
