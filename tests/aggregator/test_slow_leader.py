@@ -21,6 +21,7 @@ from splittune.shard.aggregator_client import AggregatorClient
 from tests.aggregator.local_servers import create_access, run_with_servers, wait_for_condition
 from tests.aggregator.test_server import build_steps_submission, use_only_follower
 from tests.ledger.fixtures import RUN_ID, build_receipt
+from tests.rpc.test_overload import run_in_virtual_time
 
 CONTACTS = tuple(
     AggregatorContact(url=f"https://{index}.test", certificate_digest=bytes(32), access_token=b"")
@@ -146,3 +147,26 @@ def test_fleet_with_small_sums_uses_fewer_followers(sum_bytes, follower_count):
 
     counts = Counter(asyncio.run(find_contact(lease.shard_id)) for lease in SHARDS[:60])
     assert counts == dict.fromkeys(CONTACTS[1 : 1 + follower_count], 60 // follower_count)
+
+
+@pytest.mark.parametrize(("silent_seconds", "expected_count"), [(0, 1), (1, 2)])
+def test_submission_is_repeated_for_silence_but_not_for_a_change_of_rank(
+    monkeypatch, silent_seconds, expected_count
+):
+    contacts = []
+    monkeypatch.setattr(aggregator_client, "MIN_HEDGE_SECONDS", 3600)
+
+    async def answer_late(contact, *_):
+        contacts.append(contact)
+        aggregators.follow_membership(Membership(SHARDS, CONTACTS), "01")
+        await asyncio.sleep(0.9)
+        return aggregation.encode_outcomes([])
+
+    transport = SimpleNamespace(
+        send_request=answer_late,
+        get_silent_seconds=lambda contact, _: silent_seconds * (contact == CONTACTS[1]),
+    )
+    aggregators = AggregatorClient(transport, 60)
+    aggregators.follow_membership(Membership(SHARDS, CONTACTS), "00")
+    run_in_virtual_time(aggregators.commit_submission(build_steps_submission([0])))
+    assert len(contacts) == expected_count

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from splittune.errors import LedgerRollbackError, NotLeaderError, RunNotFoundError, StoreUnavailableError
 from splittune.futures import suppress_exception_log
@@ -91,13 +91,9 @@ class AggregatorClient:
         try:
             async with asyncio.timeout(self._timeout_seconds):
                 while True:
-                    for contact in attempts.values():
-                        silent_seconds = self._transport.get_silent_seconds(contact, aggregation.COMMIT_PATH)
-                        if silent_seconds > SILENCE_HEDGE_SECONDS:
-                            self._demote_aggregator(contact)
-                    count = MAX_CONCURRENT_ATTEMPT_COUNT if time.monotonic() >= hedge_time else 1
-                    contacts = self._rank_aggregators()[:count]
-                    for contact in [item for item in contacts if item not in attempts.values()][:1]:
+                    for contact in self._select_contacts(attempts.values(), time.monotonic() >= hedge_time)[
+                        :1
+                    ]:
                         if attempts:
                             self.counters["hedged_commits_total"] += 1
                             self._hedge_factor = min(2 * self._hedge_factor, MAX_HEDGE_FACTOR)
@@ -122,6 +118,21 @@ class AggregatorClient:
         finally:
             for task in attempts:
                 task.cancel()
+
+    def _select_contacts(
+        self, asked: Collection[AggregatorContact], is_late: bool
+    ) -> list[AggregatorContact]:
+        """Return further aggregators for a submission. A mere change of rank must cause no duplicate."""
+        silent = [
+            item
+            for item in asked
+            if self._transport.get_silent_seconds(item, aggregation.COMMIT_PATH) > SILENCE_HEDGE_SECONDS
+        ]
+        for contact in silent:
+            self._demote_aggregator(contact)
+        if len(asked) - len(silent) >= (MAX_CONCURRENT_ATTEMPT_COUNT if is_late else 1):
+            return []
+        return [contact for contact in self._rank_aggregators() if contact not in asked]
 
     async def wait_for_version(
         self, run_id: bytes, stream: Stream, held_number: int
