@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from splittune.aggregator.api import _Connection
 from splittune.aggregator.leadership import Leadership
+from splittune.aggregator.served_run import ServedRun
 from splittune.errors import NotLeaderError, StoreUnavailableError
 from splittune.ledger import client
 from splittune.ledger.node import LedgerNode
@@ -170,3 +171,22 @@ def test_submission_is_repeated_for_silence_but_not_for_a_change_of_rank(
     aggregators.follow_membership(Membership(SHARDS, CONTACTS), "00")
     run_in_virtual_time(aggregators.commit_submission(build_steps_submission([0])))
     assert len(contacts) == expected_count
+
+
+def test_follower_stops_waiting_for_the_versions_of_a_replaced_leader():
+    async def scenario():
+        async def hang_request(contact, *_):
+            asked.put_nowait(contact)
+            await asyncio.Future()
+
+        asked, leaders = asyncio.Queue(), [CONTACTS[0]]
+        run = ServedRun(SimpleNamespace(run_id=RUN_ID), None, None, None, None)
+        run.feeds[Stream.SHARD] = SimpleNamespace(is_used=True, number=0)
+        transport = SimpleNamespace(send_request=hang_request)
+        task = asyncio.create_task(run._follow_versions(Stream.SHARD, transport, lambda: leaders[-1]))
+        assert await asked.get() == CONTACTS[0]
+        leaders.append(CONTACTS[1])
+        assert await asyncio.wait_for(asked.get(), 1) == CONTACTS[1]
+        task.cancel()
+
+    run_in_virtual_time(scenario())

@@ -113,15 +113,25 @@ class ServedRun:
     ) -> NoReturn:
         """Fetch each version from the leader, while a shard asks this aggregator for that stream."""
         feed = self.feeds[stream]
-        while True:
-            if feed.is_used and (contact := get_leader()):
-                request = aggregation.VersionRequest(self.run_id, stream, feed.number, False)
-                with contextlib.suppress(SplittuneError):
+
+        async def fetch_versions(contact: AggregatorContact) -> None:
+            with contextlib.suppress(SplittuneError):
+                while feed.is_used:
+                    request = aggregation.VersionRequest(self.run_id, stream, feed.number, False)
                     body = aggregation.encode_message(request)
                     if reply := await transport.send_request(contact, aggregation.VERSION_PATH, body):
                         feed.publish_version(aggregation.decode_version(reply))
-                    continue
             await asyncio.sleep(POLL_SECONDS)
+
+        async def wait_for_other_leader(contact: AggregatorContact) -> None:
+            while get_leader() == contact:
+                await asyncio.sleep(POLL_SECONDS)
+
+        while True:
+            if feed.is_used and (contact := get_leader()):
+                await run_until_first_ends(fetch_versions(contact), wait_for_other_leader(contact))
+            else:
+                await asyncio.sleep(POLL_SECONDS)
 
 
 def _describe_run(state: RunLedger) -> dict[str, float]:
