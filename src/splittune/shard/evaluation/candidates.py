@@ -20,6 +20,8 @@ from splittune.shard.store_client import StoreClient
 from splittune.training.progress import estimate_run_length
 
 REFRESH_INTERVAL_SECONDS = 5.0
+MAX_FLEET_REPORTS_PER_SECOND = 10_000
+"""Each refresh reads all reports from the leader, so many shards with many reports refresh less often."""
 FIGURE_NAMES = ("perplexity", "top1_accuracy", "top3_accuracy", "keystroke_savings")
 
 
@@ -75,7 +77,10 @@ class CandidateTracker:
         while True:
             with contextlib.suppress(RefusalError):
                 await self._refresh_results()
-            await asyncio.sleep(REFRESH_INTERVAL_SECONDS)
+            fleet_report_count = (self._combined_count or 0) * len(self.run_tracker.shards)
+            await asyncio.sleep(
+                max(REFRESH_INTERVAL_SECONDS, fleet_report_count / MAX_FLEET_REPORTS_PER_SECOND)
+            )
 
     async def _refresh_results(self) -> None:
         report_count = await self.store.call_ledger(Ledger.count_evaluation_reports)

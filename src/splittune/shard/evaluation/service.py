@@ -35,7 +35,8 @@ from splittune.shard.store_client import StoreClient
 
 MAX_GRANT_COUNT = 16
 GRANT_SECONDS = 30.0
-"""After this time, a grant that awaits the phone's next request may be given to another phone."""
+"""A grant that has awaited its phone for this long stays valid, but no longer counts against the limit."""
+MAX_KEPT_GRANT_COUNT = 4096
 MAX_CACHED_CANDIDATE_COUNT = 4
 COUNTER_NAMES = ("evaluation_tokens_total", "evaluation_compute_seconds_total")
 
@@ -49,7 +50,6 @@ class _CandidateAdapters:
 @dataclass(kw_only=True)
 class _OpenEvaluation:
     candidate_index: int
-    adapters: _CandidateAdapters
     batch_id: bytes
     layout: BatchLayout
     next_request: str = "forward"
@@ -69,7 +69,7 @@ class EvaluationService:
     package_excess_loss_nats: float
     threads: WorkerThreads
     _grants: dict[bytes, _OpenEvaluation] = field(default_factory=dict)
-    """By phone ID."""
+    """By phone ID, oldest first."""
     _adapters: dict[int, _CandidateAdapters] = field(default_factory=dict)
     _counters: dict[str, float] = field(default_factory=lambda: dict.fromkeys(COUNTER_NAMES, 0))
 
@@ -106,10 +106,7 @@ class EvaluationService:
             return EvaluationGrant(None, None if newest.is_final else delay_milliseconds)
         adapters = await self._load_adapters(index)
         self._add_grant(
-            phone_id,
-            _OpenEvaluation(
-                candidate_index=index, adapters=adapters, batch_id=request.batch_id, layout=layout
-            ),
+            phone_id, _OpenEvaluation(candidate_index=index, batch_id=request.batch_id, layout=layout)
         )
         return EvaluationGrant(adapters.phone_frame)
 
@@ -118,8 +115,9 @@ class EvaluationService:
         grant.next_request = ""
         try:
             async with self.threads.evaluation_lock:
+                weights = (await self._load_adapters(grant.candidate_index)).shard_weights
                 output = await asyncio.wrap_future(
-                    self.threads.pass_executor.submit(self._compute_output, grant, request.frame)
+                    self.threads.pass_executor.submit(self._compute_output, grant, weights, request.frame)
                 )
         except BaseException:
             del self._grants[phone_id]
@@ -155,20 +153,14 @@ class EvaluationService:
         return layout
 
     def _add_grant(self, phone_id: bytes, grant: _OpenEvaluation) -> None:
-        if len(self._grants) >= MAX_GRANT_COUNT:
-            now = time.monotonic()
-            self._grants = {
-                key: item
-                for key, item in self._grants.items()
-                if not item.next_request or now < item.expiry_time
-            }
-        previous = self._grants.get(phone_id)
-        has_capacity = (
-            len(self._grants) < MAX_GRANT_COUNT if previous is None else bool(previous.next_request)
-        )
-        if not has_capacity:
+        now, previous = time.monotonic(), self._grants.get(phone_id)
+        others = {key: item for key, item in self._grants.items() if key != phone_id}
+        expired_ids = [key for key, item in others.items() if item.next_request and now >= item.expiry_time]
+        if len(others) - len(expired_ids) >= MAX_GRANT_COUNT or (previous and not previous.next_request):
             raise build_retryable_refusal(RefusalCode.OVERLOADED, "too many evaluations are in progress")
-        self._grants[phone_id] = grant
+        for key in expired_ids[:-MAX_KEPT_GRANT_COUNT]:
+            del others[key]
+        self._grants = others | {phone_id: grant}
 
     def _get_grant(self, phone_id: bytes, request_name: str) -> _OpenEvaluation:
         grant = self._grants.get(phone_id)
@@ -195,11 +187,13 @@ class EvaluationService:
             shard_weights=weights[layout.value_count :],
         )
 
-    def _compute_output(self, grant: _OpenEvaluation, activation_frame: bytes) -> EvaluationOutput:
+    def _compute_output(
+        self, grant: _OpenEvaluation, shard_weights: torch.Tensor, activation_frame: bytes
+    ) -> EvaluationOutput:
         start_time = time.thread_time()
         shape = (grant.layout.row_count, self.model.spec.hidden_size)
         activation = torch.from_numpy(decode_activation(activation_frame, *shape))
-        final_hidden = self.model.compute_output(activation, grant.layout, grant.adapters.shard_weights)
+        final_hidden = self.model.compute_output(activation, grant.layout, shard_weights)
         frame = encode_activation(final_hidden.numpy())
         sent_hidden = torch.from_numpy(decode_activation(frame, *shape))
         excess_loss = compute_excess_loss(
