@@ -4,6 +4,7 @@ import random
 from splittune.aggregator.fleet import MAX_LISTED_LOAD_COUNT, Fleet
 from splittune.ledger.records import ShardLease
 from splittune.protocol.aggregation import RunReport, ShardReport, encode_message
+from splittune.shard.routing import Router
 from splittune.shard.shard_list import ShardList
 
 RUN_IDS = (b"first", b"second")
@@ -67,3 +68,18 @@ def test_renewal_does_not_grow_with_the_fleet_and_all_loads_arrive_in_rotation()
     for sequence_number in range(1, 17):
         assert renew_list(fleet, shard_list, sequence_number) < 1.1 * small_bytes
     assert [lease.load for lease in shard_list.run_shards[b"first"]] == [7.0] * 500
+
+
+def test_no_phone_moves_to_a_shard_that_has_not_reported_to_a_new_leader():
+    fleet, shard_list = create_fleet(3), ShardList()
+    renew_list(fleet, shard_list, 0)
+    successor = Fleet(5.0, 0.0)
+    for lease in fleet.list_shards():
+        successor.add_shard(lease, 1, is_inherited=True)
+    targets = []
+    for index, load in ((0, 1e6), (1, 1e6), (2, 0.0)):
+        report_shard(successor, index, load=load)
+        renew_list(successor, shard_list, 1 + index)
+        router = Router(f"{0:08x}", 1, random.Random(0))
+        targets.append(router.choose_rebalancing_target(1000, shard_list.run_shards[b"first"], 0.0))
+    assert [target and int(target.shard_id) for target in targets] == [None, None, 2]

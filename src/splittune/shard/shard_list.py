@@ -1,5 +1,7 @@
 """A shard's copy of the leader's list of shards, which renewals update in parts. No I/O."""
 
+import dataclasses
+import math
 from collections.abc import Mapping
 
 from splittune.ledger.records import ShardLease
@@ -13,12 +15,16 @@ class ShardList:
         self.membership_number = 0
         self.leases: dict[str, ShardLease] = {}
         self.run_shards: dict[bytes, tuple[ShardLease, ...]] = {}
-        """For each run, the shards that serve it, with the run's loads."""
+        """For each run, the shards that serve it, with the run's loads.
+
+        A load is infinite until its shard reports to a new leader, since it may have failed with the old one.
+        """
 
     def apply_membership(
         self, membership: Membership, run_shards: Mapping[bytes, tuple[ShardLease, ...]]
     ) -> None:
-        unknown_ids = membership.unreported_shard_ids.difference(self.leases)
+        unreported_ids = membership.unreported_shard_ids
+        unknown_ids = unreported_ids.difference(self.leases)
         listed = {lease.shard_id: lease for lease in membership.shards if lease.shard_id not in unknown_ids}
         removed_ids = membership.removed_shard_ids
         kept_ids = set() if removed_ids is None else self.leases.keys() - removed_ids - listed.keys()
@@ -27,7 +33,11 @@ class ShardList:
         self.run_shards = {
             run_id: (
                 *(lease for lease in self.run_shards.get(run_id, ()) if lease.shard_id in kept_ids),
-                *(lease for lease in leases if lease.shard_id in listed),
+                *(
+                    dataclasses.replace(lease, load=math.inf) if lease.shard_id in unreported_ids else lease
+                    for lease in leases
+                    if lease.shard_id in listed
+                ),
             )
             for run_id, leases in run_shards.items()
         }
