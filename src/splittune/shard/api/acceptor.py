@@ -38,7 +38,6 @@ async def accept_connections(
     listener: socket.socket,
     create_protocol: Callable[[], asyncio.BaseProtocol],
     ssl_context: ssl.SSLContext,
-    max_burst_count: int = MAX_BURST_CONNECTION_COUNT,
 ) -> None:
     """Run until cancelled. `listener` must be listening and non-blocking."""
     loop = asyncio.get_running_loop()
@@ -57,7 +56,7 @@ async def accept_connections(
                 # The process has no free file descriptor, or the client has reset the connection.
                 await asyncio.sleep(_ERROR_DELAY_SECONDS)
                 continue
-            connections = _accept_burst(listener, connection, max_burst_count)
+            connections = _accept_burst(listener, connection)
             for connection in connections:
                 handshake = asyncio.create_task(run_handshake(connection))
                 handshakes[handshake] = None
@@ -66,7 +65,7 @@ async def accept_connections(
             await asyncio.sleep(len(connections) * ACCEPT_INTERVAL_SECONDS)
             for handshake in itertools.islice(handshakes, max(len(handshakes) - MAX_HANDSHAKE_COUNT, 0)):
                 handshake.cancel()
-            if len(connections) == max_burst_count:
+            if len(connections) == MAX_BURST_CONNECTION_COUNT:
                 # On any processor, this leaves half of the event loop's time to open connections.
                 await asyncio.sleep(time.thread_time() - start_processor_time)
     finally:
@@ -74,16 +73,16 @@ async def accept_connections(
             handshake.cancel()
 
 
-def _accept_burst(listener: socket.socket, connection: socket.socket, max_count: int) -> list[socket.socket]:
-    """Return up to `max_count` of `connection` and those that follow it, and close the skipped ones."""
+def _accept_burst(listener: socket.socket, connection: socket.socket) -> list[socket.socket]:
+    """Return a burst of `connection` and those that follow it, and close the skipped ones."""
     connections = []
     with contextlib.suppress(OSError):
-        for remaining_count in reversed(range(max_count + MAX_SHED_CONNECTION_COUNT)):
+        for remaining_count in reversed(range(MAX_SHED_CONNECTION_COUNT)):
             if _can_serve(listener, connection):
                 connections.append(connection)
             else:
                 connection.close()
-            if len(connections) == max_count or not remaining_count:
+            if len(connections) == MAX_BURST_CONNECTION_COUNT or not remaining_count:
                 break
             connection, _ = listener.accept()
     return connections

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import ssl
 import time
-from typing import Any, NoReturn, cast
+from typing import NoReturn, cast
 
 from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
@@ -13,7 +13,7 @@ from aiohttp.http_exceptions import HttpProcessingError
 from splittune.errors import ConfigurationError
 from splittune.event_loop import cancel_requests_at_shutdown
 from splittune.processes import release_free_memory
-from splittune.shard.api.acceptor import MAX_BURST_CONNECTION_COUNT, accept_connections, get_descriptor_limit
+from splittune.shard.api.acceptor import accept_connections, get_descriptor_limit
 from splittune.shard.api.fair_share import rank_by_client, select_excess_items
 from splittune.shard.api.traffic_meter import TRAFFIC_METER_KEY
 from splittune.sockets import read_socket_bytes
@@ -37,8 +37,6 @@ MIN_TRIM_CONNECTION_COUNT = 64
 MAX_HEADER_COUNT = 32
 MAX_HEADER_BYTES = 1024
 """Of the request line and of each header. aiohttp's defaults let an unfinished request head take 2 MB."""
-PORT_KEY = web.AppKey("port", int)
-"""The port on which the application listens."""
 
 
 def _is_server_fault(record: logging.LogRecord) -> bool:
@@ -57,8 +55,6 @@ class _Connection(web.RequestHandler):
     """
 
     is_authenticated = False
-    is_trusted = False
-    """Whether the client is a server of the run, whose connections are not limited."""
     phone_id: bytes | None = None
     """Of the latest request with a token. A proxy may use one connection for many phones."""
     enrolled_phone_id: bytes | None = None
@@ -111,12 +107,11 @@ class _Connection(web.RequestHandler):
 
 
 def mark_authenticated(
-    request: web.Request, phone_id: bytes | None = None, *, is_enrolled: bool = True, is_trusted: bool = False
+    request: web.Request, phone_id: bytes | None = None, *, is_enrolled: bool = True
 ) -> None:
     """Exempt the connection from the limits on unauthenticated ones, and meter it for `phone_id`."""
     assert isinstance(request.protocol, _Connection)
     request.protocol.is_authenticated = True
-    request.protocol.is_trusted = is_trusted
     request.protocol.phone_id = phone_id
     request.protocol.enrolled_phone_id = phone_id if is_enrolled else None
     request.protocol.remote = request.remote
@@ -131,16 +126,14 @@ def close_excess_connections(runner: web.AppRunner, now: float) -> None:
     connections = cast(list[_Connection], runner.server.connections)
     if 2 * len(connections) >= get_descriptor_limit():
         for connection in connections:
-            if not connection.is_trusted and connection.get_idle_seconds(now) >= SHORT_KEEP_ALIVE_SECONDS:
+            if connection.get_idle_seconds(now) >= SHORT_KEEP_ALIVE_SECONDS:
                 connection.abort_transport()
     newest_first = [connection for connection in reversed(connections) if not connection.is_authenticated]
     for index, connection in enumerate(newest_first):
         age_seconds = now - connection.start_time
         if index >= MAX_UNAUTHENTICATED_CONNECTIONS or age_seconds >= UNAUTHENTICATED_TIMEOUT_SECONDS:
             connection.abort_transport()
-    authenticated = [
-        connection for connection in connections if connection.is_authenticated and not connection.is_trusted
-    ]
+    authenticated = [connection for connection in connections if connection.is_authenticated]
     shared = [
         connection
         for rank, connection in rank_by_client(authenticated, lambda connection: connection.enrolled_phone_id)
@@ -178,16 +171,11 @@ async def start_listener(
     ssl_context: ssl.SSLContext,
     *,
     grace_seconds: float = 2.0,
-    handler_cancellation: bool = False,
-    max_burst_count: int = MAX_BURST_CONNECTION_COUNT,
-    **connection_options: Any,
 ) -> web.AppRunner:
     """Serve `application` until the runner is cleaned up. A `host` of None is all IPv4 and IPv6 addresses."""
     loop = asyncio.get_running_loop()
     cancel_requests_at_shutdown(application, grace_seconds=grace_seconds)
-    runner = web.AppRunner(
-        application, shutdown_timeout=grace_seconds / 2, handler_cancellation=handler_cancellation
-    )
+    runner = web.AppRunner(application, shutdown_timeout=grace_seconds / 2)
 
     def create_connection() -> _Connection:
         assert runner.server is not None
@@ -201,7 +189,6 @@ async def start_listener(
             max_headers=MAX_HEADER_COUNT,
             max_line_size=MAX_HEADER_BYTES,
             max_field_size=MAX_HEADER_BYTES,
-            **connection_options,
         )
 
     resources = contextlib.AsyncExitStack()
@@ -219,13 +206,10 @@ async def start_listener(
         addresses = host or "all addresses"
         raise ConfigurationError(f"cannot listen on port {port} of {addresses}: {error.strerror}") from None
 
-    application[PORT_KEY] = listeners[0].getsockname()[1]
     application.on_shutdown.append(lambda _: resources.aclose())
     await runner.setup()
     for listener in listeners:
-        acceptor = asyncio.create_task(
-            accept_connections(listener, create_connection, ssl_context, max_burst_count)
-        )
+        acceptor = asyncio.create_task(accept_connections(listener, create_connection, ssl_context))
         resources.push_async_callback(asyncio.wait, [acceptor])
         resources.callback(acceptor.cancel)
     return runner
