@@ -80,14 +80,17 @@ def test_large_fleet_asks_the_ledger_for_a_credential_only_with_a_retired_secret
     assert (reply.credential, len(reply.runs)) == (credential, 1 + bool(credential))
 
 
-def create_membership(resume_phone, has_vacancy, is_run_closed):
+def create_membership(resume_phone, has_vacancy, is_run_closed, shard_id="a"):
     tracker = SimpleNamespace(
-        require_current=lambda: None, shards=[SimpleNamespace(shard_id="a", is_draining=False)] * 5
+        require_current=lambda: None,
+        shards=[SimpleNamespace(shard_id="a", is_draining=False)] * 5,
+        deployment=SimpleNamespace(shard_id=shard_id),
     )
     fields = dict.fromkeys(field.name for field in dataclasses.fields(MembershipService))
     fields |= {
         "manifest_digest": bytes(32),
         "keyring": SimpleNamespace(derive_phrase_key=bytes, derive_filter_key=bytes),
+        "signer": SimpleNamespace(sign_receipt=lambda *_: None),
         "records": SimpleNamespace(resume_phone=resume_phone),
         "gate": SimpleNamespace(
             tracker=tracker, is_run_closed=is_run_closed, require_store_contact=contextlib.nullcontext
@@ -133,6 +136,21 @@ def test_full_shard_defers_a_join_that_waits_for_the_ledger_and_still_reports_it
             assert (await join).is_run_closed == is_run_closed
 
     asyncio.run(asyncio.wait_for(scenario(), 60))
+
+
+@pytest.mark.parametrize(
+    ("shard_id", "step_count", "is_deferred"), [("a", 0, True), ("a", 1, False), ("other", 0, False)]
+)
+def test_full_shard_spares_a_phone_its_admit_unless_the_join_has_news(
+    monkeypatch, shard_id, step_count, is_deferred
+):
+    monkeypatch.setattr(membership_service, "MAX_DEFERRABLE_JOIN_SECONDS", 600)
+    steps = [SimpleNamespace(step_index=0, attempt_id=b"", batch_id=b"", epoch_index=0)] * step_count
+    resumption = PhoneResumption(missing_receipts={}, saved_steps=steps, checkpoint=b"", version_digests={})
+    service = create_membership(AsyncMock(return_value=resumption), False, False, shard_id)
+    request = JoinRequest(bytes(32), None, 1000, preferred_shard_id="a", is_deferrable=True)
+    with pytest.raises(RefusalError, match="too_many_phones") if is_deferred else contextlib.nullcontext():
+        assert len(asyncio.run(service.join_run(PHONE_ID, request, None)).saved_steps) == step_count
 
 
 def test_deferred_phone_asks_no_other_shard():

@@ -25,8 +25,6 @@ MAX_CONCURRENT_CALLS = 32
 """It bounds the leader's queue, and so the time for which it may work on a call that has timed out."""
 MAX_QUEUED_TIME_FRACTION = 0.7
 """Of the timeout. Under overload, a call that started later would only time out at the leader."""
-MAX_UNBATCHED_SHARD_COUNT = 12
-"""In a larger fleet, a check-in avoids the renewals that it can."""
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")

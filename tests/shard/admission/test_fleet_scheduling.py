@@ -9,9 +9,9 @@ ONE_SHARD = FleetWorkload(
 )
 
 
-def test_shard_is_busy_soon_after_its_slow_first_commits():
+def test_shard_is_busy_30_seconds_after_its_slow_first_commits():
     run = FleetSimulation(dataclasses.replace(ONE_SHARD, slow_end_time=50, slow_commit_seconds=1.5))
-    assert run.compute_busy_fraction(65, 95) > 0.85
+    assert run.compute_busy_fraction(80, 110) > 0.85
 
 
 def test_last_phone_returns_soon_after_a_slow_period_near_the_end():

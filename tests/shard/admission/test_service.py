@@ -1,8 +1,10 @@
 import asyncio
+import dataclasses
 from collections import Counter
 
 import pytest
 
+from splittune.errors import RefusalError
 from splittune.protocol.aggregation import Demand, Shares
 from splittune.shard.admission.capacity import (
     FleetLimits,
@@ -121,9 +123,8 @@ def test_cancelled_waits_release_their_slot_and_worker():
         admission = Admission(ShardResources(1, 50_000), 1000, lambda: FleetLimits(2000, 8000, 1e6), 100)
         admission.apply_shares(Shares(1, 2000, 100, 0), 0)
         may_finish = asyncio.Event()
-        tasks = [
-            asyncio.create_task(run_pass(admission, create_slot(index), may_finish)) for index in range(4)
-        ]
+        slots = [dataclasses.replace(create_slot(index), is_displaced=True) for index in range(4)]
+        tasks = [asyncio.create_task(run_pass(admission, slot, may_finish)) for slot in slots]
         await asyncio.sleep(0)
         before = admission.collect_metrics()
         tasks[1].cancel()
@@ -152,3 +153,26 @@ def test_step_above_the_fleet_limit_is_reported_and_runs_alone_once_it_is_grante
         assert admission.measure_demands()[:2] == (Demand(1000, 1000, True), Demand(1, 1, True))
 
     asyncio.run(admit_steps())
+
+
+def test_check_in_gets_a_hint_at_once_behind_waiting_steps_and_keeps_its_position():
+    async def request_slots():
+        admission = Admission(ShardResources(1, 50_000), 1000, lambda: FleetLimits(1000, 1000, 1e6), 0)
+        admission.apply_shares(Shares(1.0, 1000, 100, 0), 0)
+        slots = [create_slot(index) for index in range(4)]
+
+        async def start_request(slot):
+            task = asyncio.create_task(admission.acquire_slot(slot, may_wait=True))
+            await asyncio.sleep(0)
+            return task
+
+        admitted, waiting, *refused = [await start_request(slot) for slot in slots]
+        assert admitted.done() and not waiting.done()
+        assert all(task.done() and isinstance(task.exception(), RefusalError) for task in refused)
+        later, earlier = [await start_request(slot) for slot in (slots[3], slots[2])]
+        for slot in slots[:2]:
+            admission.release_slot(slot, Outcome.FAILED)
+        await earlier
+        assert not later.done()
+
+    asyncio.run(request_slots())

@@ -95,7 +95,9 @@ class Admission:
         return RefusalError(RefusalCode.TOO_MANY_PHONES, retry_after_seconds=hint_seconds)
 
     async def acquire_slot(self, slot: Slot, *, may_wait: bool) -> None:
-        """Return once `slot` is admitted, or raise `RefusalError`."""
+        """Return once `slot` is admitted, or raise `RefusalError`. A check-in waits behind no other step."""
+        if self._queue.waiting_count and not (slot.is_displaced or self._queue.has_phone(slot.phone_id)):
+            may_wait = False
         self._max_step_token_count = max(self._max_step_token_count, slot.token_count)
         if self._queue.request_slot(slot, may_wait=may_wait, now=time.monotonic()):
             return

@@ -16,8 +16,9 @@ from splittune.run.keyring import Keyring
 from splittune.shard.deployment_tracker import DeploymentTracker
 from splittune.shard.reference_buffer import ReferenceBuffer
 from splittune.shard.run_tracker import build_absence_refusal
-from splittune.shard.store_client import MAX_UNBATCHED_SHARD_COUNT
 
+MAX_REFRESHING_SHARD_COUNT = 12
+"""In a larger fleet, `runs` avoids the renewals that it can."""
 LISTED_STATES: dict[RunState, ListedState] = {
     RunState.OPEN: "open",
     RunState.PAUSED: "paused",
@@ -98,7 +99,7 @@ class DeploymentService:
             key for key, view in tracker.runs.items() if _get_listed_state(view) in ("open", "paused")
         }
         is_consistent = all((run_id in open_ids) == has_text for run_id, has_text in held_runs.items())
-        return is_consistent and tracker.has_recent_view and tracker.shard_count > MAX_UNBATCHED_SHARD_COUNT
+        return is_consistent and tracker.has_recent_view and tracker.shard_count > MAX_REFRESHING_SHARD_COUNT
 
     def _choose_shards(self, run_id: bytes) -> tuple[ShardAddress, ...]:
         run_shards = self.tracker.shard_list.run_shards.get(run_id, ())

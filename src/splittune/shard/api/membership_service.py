@@ -68,9 +68,15 @@ class MembershipService:
         # The task outlasts a deferral, because the run's schedule must count the phone's plan.
         task = suppress_exception_log(asyncio.create_task(join_with_store_contact()))
         await asyncio.wait([task], timeout=MAX_DEFERRABLE_JOIN_SECONDS)
-        if not (task.done() or self.gate.is_run_closed):
-            raise self.admission.defer_phone(request.planned_token_count)
-        return await task
+        if self.gate.is_run_closed or (task.done() and self._is_reply_needed(phone_id, task.result())):
+            return await task
+        raise self.admission.defer_phone(request.planned_token_count)
+
+    def _is_reply_needed(self, phone_id: bytes, reply: JoinReply) -> bool:
+        """Otherwise it would only lead to an `admit` that this shard defers."""
+        is_referred = reply.shards[0].shard_id != self.gate.tracker.deployment.shard_id
+        has_news = bool(reply.enrolment or reply.saved_steps)
+        return is_referred or has_news or self.admission.has_vacancy(phone_id)
 
     async def _join_run(
         self, phone_id: bytes, request: JoinRequest, enrolment_secret: str | None
