@@ -1,9 +1,11 @@
 import asyncio
+import os
 import threading
 
 import pytest
 
 from splittune.errors import StoreUnavailableError
+from splittune.objects import cache_directory
 from splittune.objects.cache import CacheChanges
 from splittune.objects.cache_directory import DirectoryCache
 from splittune.objects.cache_member import MemberCache
@@ -36,3 +38,15 @@ def test_overloaded_cache_refuses_writes_but_still_reads_and_deletes(tmp_path, m
             assert all(await writes)
 
     asyncio.run(send_requests())
+
+
+def test_reference_is_written_to_the_disk_before_its_request_ends(tmp_path, monkeypatch):
+    sizes = []
+    monkeypatch.setattr(cache_directory, "_write_pages", lambda file: sizes.append(os.fstat(file).st_size))
+
+    async def send_request():
+        async with serve_routes(cache_api.CacheApi(tmp_path).routes) as (_, client):
+            assert await MemberCache(client).put_object("a/b", b"content")
+            assert sizes == [len(b"content")]
+
+    asyncio.run(send_request())

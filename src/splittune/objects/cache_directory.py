@@ -3,12 +3,14 @@
 # ruff: noqa: PTH102, PTH105, PTH106, PTH108, PTH116, PTH123
 import asyncio
 import contextlib
+import ctypes
 import errno
 import itertools
 import math
 import os
 import secrets
 import shutil
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -29,6 +31,8 @@ SCANS_PER_BUDGET = 64
 BLOCK_BYTES = 4096
 THREAD_COUNT = 16
 _MAX_WRITE_ATTEMPT_COUNT = 4
+_SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
+_LIBC = ctypes.CDLL(None)
 
 Result = TypeVar("Result")
 
@@ -38,7 +42,9 @@ class DirectoryCache:
 
     max_call_count = THREAD_COUNT
 
-    def __init__(self, path: Path, budget_bytes: float = math.inf) -> None:
+    def __init__(self, path: Path, budget_bytes: float = math.inf, *, awaits_disk: bool = False) -> None:
+        """With `awaits_disk`, writes leave no dirty pages, whose later bursts would stall a log's fsync."""
+        self._awaits_disk = awaits_disk
         self.used_bytes = 0
         """At the last scan, plus this process's changes since. The others' changes appear at the next."""
         self.path = path
@@ -96,7 +102,7 @@ class DirectoryCache:
         with self._track_change(abs(growth_bytes) + _round_to_blocks(len(content))):
             if self._reserve_space(growth_bytes):
                 try:
-                    _replace_file(path, content, directories)
+                    _replace_file(path, content, directories, self._awaits_disk)
                 except OSError:
                     self._add_used_bytes(-growth_bytes)
                     raise
@@ -195,7 +201,7 @@ def _list_directories(path: str, name: str) -> list[str]:
     return [path.rsplit("/", count + 1)[0] for count in range(name.count("/"))]
 
 
-def _replace_file(path: str, content: bytes, directories: Sequence[str]) -> None:
+def _replace_file(path: str, content: bytes, directories: Sequence[str], awaits_disk: bool) -> None:
     # It is beside its target, so that the deletion of a prefix includes the file of a killed writer.
     partial_path = f"{path}.{secrets.token_hex(4)}.partial"
     for attempt_index in itertools.count():
@@ -205,6 +211,9 @@ def _replace_file(path: str, content: bytes, directories: Sequence[str]) -> None
                     os.mkdir(directory, 0o700)
             with open(partial_path, "wb") as file:
                 file.write(content)
+                if awaits_disk:
+                    file.flush()
+                    _write_pages(file.fileno())
             os.replace(partial_path, path)
             return
         except OSError as error:
@@ -213,6 +222,14 @@ def _replace_file(path: str, content: bytes, directories: Sequence[str]) -> None
             # A concurrent deletion removes the empty directories.
             if error.errno != errno.ENOENT or attempt_index == _MAX_WRITE_ATTEMPT_COUNT:
                 raise
+
+
+def _write_pages(descriptor: int) -> None:
+    """Unlike fsync, this commits no journal, for which the log's own would wait."""
+    if sys.platform == "linux":
+        _LIBC.sync_file_range(
+            descriptor, ctypes.c_int64(0), ctypes.c_int64(0), _SYNC_FILE_RANGE_WRITE_AND_WAIT
+        )
 
 
 def _round_to_blocks(byte_count: int) -> int:

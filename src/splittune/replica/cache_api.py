@@ -20,7 +20,7 @@ MAX_WRITE_WAIT_SECONDS = 2.0
 
 class CacheApi:
     def __init__(self, member_directory: Path) -> None:
-        self._cache = DirectoryCache(member_directory / CACHE_DIRECTORY_NAME)
+        self._cache = DirectoryCache(member_directory / CACHE_DIRECTORY_NAME, awaits_disk=True)
         self._free_writes = asyncio.Semaphore(MAX_WRITE_COUNT)
         self.routes = {
             Method.CACHE_GET: Route(self._get_object),
