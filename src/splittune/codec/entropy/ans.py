@@ -51,14 +51,16 @@ def _push_interval(
     return state + start + state // frequency * (_TOTAL_FREQUENCY - frequency), word_count + int(emits_word)
 
 
-@compile_kernel(forceinline=True)
+# With its runtime (`_nrt`), numba would count the references to `words` for every value.
+@compile_kernel(forceinline=True, _nrt=False)
 def _pop_interval(
     state: np.uint64, word_count: int, words: np.ndarray, start: np.uint64, frequency: np.uint64
 ) -> tuple[np.uint64, int]:
     state = (state >> _FREQUENCY_BITS) * frequency + (state % _TOTAL_FREQUENCY - start)
-    refilled_state = state << _WORD_BITS | words[np.uint64(max(word_count - 1, 0))]
-    needs_word = (state >> _WORD_BITS == 0) & (word_count > 0)
-    return refilled_state if needs_word else state, word_count - int(needs_word)
+    # A branch keeps the rare refill out of the chain of dependent instructions.
+    if state >> _WORD_BITS == 0 and word_count > 0:
+        return state << _WORD_BITS | words[np.uint64(word_count - 1)], word_count - 1
+    return state, word_count
 
 
 @compile_kernel()
