@@ -253,6 +253,22 @@ def test_hung_store_bounds_memory_and_calls_and_delays_only_one_read(monkeypatch
     asyncio.run(hang_store())
 
 
+def test_read_ends_when_an_earlier_call_to_the_hung_store_times_out(monkeypatch):
+    async def hang_store():
+        store = MemoryCache()
+        store.is_responsive.clear()
+        buffer = open_buffer(store)
+        monkeypatch.setattr(reference_client, "CALL_TIMEOUT_SECONDS", 0.2)
+        first_read = asyncio.create_task(has_version(buffer, 1))
+        await asyncio.sleep(0)
+        monkeypatch.setattr(reference_client, "CALL_TIMEOUT_SECONDS", 600)
+        async with asyncio.timeout(60):
+            assert not await has_version(buffer, 1) and not await first_read
+        await buffer.close(0)
+
+    asyncio.run(hang_store())
+
+
 def test_store_that_refuses_gets_one_call_in_each_backoff(monkeypatch):
     monkeypatch.setattr(reference_client, "MIN_BACKOFF_SECONDS", 600)
     monkeypatch.setattr(reference_client, "MAX_BACKOFF_SECONDS", 600)

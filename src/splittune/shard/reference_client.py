@@ -33,6 +33,7 @@ class CacheClient:
         self._backoff_seconds = 0.0
         self._failure_time = self._probe_time = -math.inf
         self._calls: set[asyncio.Future[Any]] = set()
+        self._timeouts: set[asyncio.Timeout] = set()
         self._free_calls = asyncio.Semaphore(store.max_call_count)
 
     async def call_store(
@@ -44,8 +45,10 @@ class CacheClient:
             if time.monotonic() < self._probe_time:
                 return None
             self._extend_backoff()
+        timeout = asyncio.timeout(FAILING_TIMEOUT_SECONDS if was_failing else timeout_seconds)
         try:
-            async with asyncio.timeout(FAILING_TIMEOUT_SECONDS if was_failing else timeout_seconds):
+            async with timeout:
+                self._timeouts.add(timeout)
                 await self._free_calls.acquire()
                 call = suppress_exception_log(asyncio.ensure_future(operation(self.store)))
                 self._calls.add(call)
@@ -56,12 +59,22 @@ class CacheClient:
         except TimeoutError:
             if not was_failing:
                 self._record_failure(f"it did not respond within {timeout_seconds:.3g} s")
+                self._shorten_timeouts()
+        finally:
+            self._timeouts.discard(timeout)
         return None
 
     async def close(self) -> None:
         for call in self._calls:
             call.cancel()
         await self.store.close()
+
+    def _shorten_timeouts(self) -> None:
+        """Calls that began later in the outage must not wait for their own `CALL_TIMEOUT_SECONDS`."""
+        deadline = asyncio.get_running_loop().time() + FAILING_TIMEOUT_SECONDS
+        for timeout in self._timeouts:
+            if not timeout.expired():
+                timeout.reschedule(min(timeout.when() or deadline, deadline))
 
     def _record_outcome(self, deadline: float, call: asyncio.Future[Any]) -> None:
         self._calls.discard(call)
