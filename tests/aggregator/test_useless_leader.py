@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import threading
+import time
 from unittest import mock
 
 import pytest
@@ -164,3 +165,25 @@ def test_leader_that_is_cut_off_from_the_store_reports_that_it_is_a_standby(acce
         await wait_for_condition(lambda: server.collect_metrics()["is_standby"])
 
     run_with_servers(access, scenario)
+
+
+def test_pause_of_a_leader_does_not_raise_its_timeout_for_stalls(access):
+    pause_seconds = [0]
+
+    def create_committers(ledger, **keywords):
+        bound = bind_committers(TRAINING, OPTIMIZERS, quantize)
+        return bound(ledger, clock=lambda: time.monotonic() + pause_seconds[0], **keywords)
+
+    async def scenario(servers):
+        await servers.start_aggregators(load_run=lambda _: create_committers)
+        server = servers.get_leader()
+        await wait_for_condition(lambda: server._runs and server._runs[RUN_ID].committers)
+        committer = server._runs[RUN_ID].committers[0]
+        await wait_for_condition(lambda: committer.progress_time < time.monotonic())
+        pause_seconds[0] = 100
+        await wait_for_condition(lambda: committer.progress_time > time.monotonic())
+        await server._node.resign()
+        await wait_for_condition(lambda: server._election_count == 2)
+        assert server._stall_timeout_seconds == 10
+
+    run_with_servers(access, scenario, 0)

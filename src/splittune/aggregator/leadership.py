@@ -85,8 +85,8 @@ class Leadership:
         self._list_served_runs = list_served_runs
         self._count_busy_runs = count_busy_runs
         self._runs: dict[RunLeadership, asyncio.Task[None]] = {}
-        self.max_stall_seconds = 0.0
-        """Of the rounds, once `run` has ended."""
+        self.has_stalled = False
+        """Whether it has resigned because a round made no progress."""
         for key, value in node.state.deployment.metadata.items():
             if key.startswith(LEASE_KEY_PREFIX):
                 lease, number, process_id = msgspec.msgpack.decode(value, type=StoredLease)
@@ -227,7 +227,7 @@ class Leadership:
         return self._node
 
     async def _watch_runs(self, timeout_seconds: float) -> None:
-        node = self._node
+        node, is_stalled = self._node, False
         while node.is_leader:
             served_runs = dict(self._list_served_runs())
             for run in list(self._runs):
@@ -241,10 +241,10 @@ class Leadership:
             committers = (
                 item for run in self._runs if not run.served.has_failed for item in run.served.committers
             )
-            if (
-                any(item.progress_time < min_time for item in committers)
-                and len(self.fleet.list_aggregators()) > 1
-            ):
+            # After a pause of this process, the threads need one tick to show their progress.
+            was_stalled, is_stalled = is_stalled, any(item.progress_time < min_time for item in committers)
+            if was_stalled and is_stalled and len(self.fleet.list_aggregators()) > 1:
+                self.has_stalled = True
                 logger.warning(
                     "the aggregator resigns, because a round has stalled for %.0f s", timeout_seconds
                 )
@@ -257,12 +257,8 @@ class Leadership:
 
     async def _remove_run(self, run: RunLeadership) -> None:
         self._runs[run].cancel()
-        committers = run.served.committers
         await run.wait_for_threads()
         del self._runs[run]
-        for item in committers:
-            stall_seconds = max(item.max_stall_seconds, time.monotonic() - item.progress_time)
-            self.max_stall_seconds = max(self.max_stall_seconds, stall_seconds)
 
     async def _tick_periodically(self) -> NoReturn:
         while True:

@@ -52,7 +52,7 @@ PROBE_HOLD_SECONDS = 1.0
 MIN_STALL_TIMEOUT_SECONDS = 10.0
 MAX_STALL_TIMEOUT_SECONDS = 600.0
 STALL_TIMEOUT_RATIO = 4
-"""To the longest stall that has ended, so that aggregators with slow rounds do not take turns forever."""
+"""After each resignation over a stall, so that aggregators with slow rounds do not take turns forever."""
 
 logger = logging.getLogger(__name__)
 
@@ -208,8 +208,9 @@ class AggregatorServer:
         finally:
             self.leadership = None
             self._is_leading.clear()
-            stall_seconds = min(STALL_TIMEOUT_RATIO * leadership.max_stall_seconds, MAX_STALL_TIMEOUT_SECONDS)
-            self._stall_timeout_seconds = max(self._stall_timeout_seconds, stall_seconds)
+            if leadership.has_stalled:
+                timeout_seconds = STALL_TIMEOUT_RATIO * self._stall_timeout_seconds
+                self._stall_timeout_seconds = min(timeout_seconds, MAX_STALL_TIMEOUT_SECONDS)
 
     async def _serve_runs(self) -> NoReturn:
         try:

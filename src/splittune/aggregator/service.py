@@ -131,7 +131,6 @@ class Aggregator:
         self._has_run_ended = False
         self.progress_time = math.inf
         """When the thread of `run` last completed a poll or a fetch."""
-        self.max_stall_seconds = 0.0
         self.has_lost_object = False
         """Whether rounds have stopped because the store has lost a sum or a version."""
         self._metrics = create_counters(COUNTER_NAMES)
@@ -153,7 +152,7 @@ class Aggregator:
         has_failed = False
         while not self._has_run_ended and not stop.is_set():
             if not has_failed or self.has_lost_object:
-                self._record_progress()
+                self.progress_time = self._clock()
             self._has_new_groups.clear()
             try:
                 has_committed = self.poll_ledger()
@@ -175,13 +174,8 @@ class Aggregator:
             has_failed = self.has_lost_object = False
             if not has_committed:
                 self._has_new_groups.wait(POLL_SECONDS)
-        self._record_progress()
         self.progress_time = math.inf
         self.state_saver.finish_writes()
-
-    def _record_progress(self) -> None:
-        previous_time, self.progress_time = self.progress_time, self._clock()
-        self.max_stall_seconds = max(self.max_stall_seconds, self.progress_time - previous_time)
 
     def _reset_idle_timers(self) -> None:
         self._idle_timer.reset()
@@ -293,7 +287,7 @@ class Aggregator:
         for start in range(0, len(selected), fetch_count):
             groups = selected[start : start + fetch_count]
             gradient_sums = self._fetch_sums({group.group_id for group in groups})
-            self._record_progress()
+            self.progress_time = self._clock()
             if len(gradient_sums) < len(groups):
                 return None
             for group in groups:
