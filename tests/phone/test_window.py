@@ -60,3 +60,10 @@ def test_extension_limits_the_depth_until_a_step_needs_none():
         window.record_step(1.0, 1000)
         counts.append(count_steps(window, step_count=1))
     assert counts == [0, 0, 7]
+
+
+def test_delayed_next_step_limits_the_offers_to_the_grants():
+    window = create_window()
+    for _ in range(8):
+        window.record_grants(1, 1, ends_burst=True)
+        assert count_steps(window) == 1

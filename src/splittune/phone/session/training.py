@@ -159,7 +159,7 @@ class TrainingSession:
 
     async def _run_scheduler(self) -> float | None:
         self._plan.rebuild_queue()
-        batch_id = self._plan.next_batch_id
+        batch_id = self._plan.next_batch_id if self._context.client.budget.is_limited else None
         with require_step_budget(self._context, self._read_samples(batch_id) if batch_id else []):
             return await self._scheduler.run_steps()
 

@@ -36,7 +36,8 @@ def seal_checkpoint(state: PhoneState, run_id: bytes) -> bytes:
     id_count = (
         messages.id_count + identity.erased_id_count + identity.waiting_id_count + identity.lost_id_count
     )
-    waiting = (item for item in state.listed_messages or () if messages.get_record(item.key) is None)
+    listed = state.listed_messages or ()
+    waiting = (item for item in listed if item.encoded_id and messages.get_record(item.key) is None)
     digest = _compute_set_digest(_select_ids_up_to(waiting, identity.highest_sort_key))
     is_bound_unknown = identity.lost_id_count and identity.encoded_lost_sort_key
     sort_key = _encode_sort_key(state, b"\xff" if is_bound_unknown else identity.highest_sort_key)

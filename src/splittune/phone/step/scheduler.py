@@ -210,7 +210,8 @@ class StepScheduler:
         self._is_admitting = False
         for offered in admission.offered_steps[grant_count:]:
             self._release_batch(offered.step.batch_id)
-        self._window.record_grants(grant_count, len(admission.offered_steps))
+        ends_burst = time.monotonic() < self._next_admission_time
+        self._window.record_grants(grant_count, len(admission.offered_steps), ends_burst=ends_burst)
         if refusal is None:
             return
         if get_refusal_kind(refusal) is not RefusalKind.QUEUED:

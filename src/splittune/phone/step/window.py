@@ -48,8 +48,9 @@ class StepWindow:
         lookahead_count = self._compute_lookahead_count(load.unsent_bytes) - load.unencoded_step_count
         return max(min(depth - load.step_count, lookahead_count, int(self._offer_limit)), 0)
 
-    def record_grants(self, grant_count: int, offer_count: int) -> None:
-        if grant_count < offer_count:
+    def record_grants(self, grant_count: int, offer_count: int, *, ends_burst: bool = False) -> None:
+        """`ends_burst` says that the shard delays the next step, and would have refused another offer."""
+        if grant_count < offer_count or ends_burst:
             self._offer_limit = max(grant_count, 1)
         else:
             self._offer_limit += OFFER_LIMIT_INCREASE
