@@ -6,9 +6,9 @@ import sys
 
 import pytest
 
-from splittune import download_phone_package, load_phone_runtime, train_phone
+from splittune import Message, download_phone_package, load_phone_runtime, run_phone_session, train_phone
 from splittune.errors import DownloadError
-from splittune.phone.client import file_source, shard_order
+from splittune.phone.client import file_source, shard_client, shard_order, transport
 from splittune.phone.client.transport import Link
 from splittune.phone.history import FailureEvent, read_history
 from tests.cluster_harness import start_harness
@@ -64,3 +64,18 @@ def test_new_phone_sends_no_request_to_a_silent_shard(harness, tmp_path, monkeyp
     assert train_phone(runtime, ["see you at seven"], tmp_path / "state", link=link).is_finished
     events = read_history(tmp_path / "state" / "history.jsonl")
     assert silent_url not in [event.url for event in events if isinstance(event, FailureEvent)]
+
+
+def test_first_app_call_needs_one_handshake(harness, tmp_path, monkeypatch):
+    sockets, open_socket = [], transport.open_socket
+
+    def record_socket(*arguments, **options):
+        sockets.append(open_socket(*arguments, **options))
+        return sockets[-1]
+
+    monkeypatch.setattr(transport, "open_socket", record_socket)
+    monkeypatch.setattr(transport, "MAX_SPARE_SECONDS", 3600)
+    monkeypatch.setattr(shard_client, "LIVENESS_INTERVAL_SECONDS", 3600)
+    result = run_phone_session(harness.run.enrolment_path, [Message(1, "hello")], tmp_path / "app")
+    assert result.training.acknowledged_step_count == 1
+    assert len(sockets) == 1

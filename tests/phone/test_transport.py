@@ -10,6 +10,7 @@ from random import Random
 import pytest
 
 from splittune.errors import ByteLimitError, CertificateError, ConfigurationError, ShardUnreachableError
+from splittune.phone.client import transport
 from splittune.phone.client.transport import Connection, Link, create_client_context
 from splittune.run.certificates import create_authority, create_server_context, issue_server_certificate
 from tests.phone.test_dialing import resolve_to
@@ -386,3 +387,21 @@ def test_next_request_avoids_an_address_that_accepts_tcp_and_is_silent(monkeypat
         with pytest.raises(ShardUnreachableError, match="timed out"):
             post_request(connection, timeout_seconds=0.2)
         assert post_request(connection) == (200, b"body")
+
+
+@pytest.mark.parametrize("obstacle", [None, "no_sharing", "authority", "age"])
+def test_released_socket_serves_only_an_equal_connection_soon_after(server, monkeypatch, obstacle):
+    link = Link()
+    monkeypatch.setattr(transport, "MAX_SPARE_SECONDS", -1 if obstacle == "age" else 3600)
+    ca_pem = AUTHORITY[0] + (create_authority()[0] if obstacle == "authority" else "")
+    with (
+        contextlib.nullcontext() if obstacle == "no_sharing" else link.share_connection(),
+        create_connection(server.server_port, link) as first,
+        create_connection(server.server_port, link, ca_pem) as second,
+    ):
+        post_request(first)
+        first.release_socket()
+        assert post_request(second) == (200, b"body")
+    assert len({address for _, address, _ in server.requests}) == (2 if obstacle else 1)
+    assert first.total_bytes + second.total_bytes == link.uplink_bytes + link.downlink_bytes
+    assert second.total_bytes and not first.is_open

@@ -137,7 +137,11 @@ def run_phone_session(
     share_one_heap()
     results: dict[str, PhoneResult] = {}
     training, delays = None, [RETRY_DELAY_SECONDS]
-    with report_storage_errors(directory), contextlib.suppress(CallStoppedError, ByteLimitError):
+    with (
+        report_storage_errors(directory),
+        options.link.share_connection(),
+        contextlib.suppress(CallStoppedError, ByteLimitError),
+    ):
         load_runtime = import_app_directory(directory, messages, get_client)
         with open_state(directory / "state", parsed_messages, load_runtime) as state:
             if state.database.is_empty:

@@ -131,7 +131,6 @@ class SimulatedPhone:
             return SessionOutcome(SessionEnd.ABANDONED)
         self._wait_for_start(messages)
         link = create_link(self.settings.link, self._create_random("link"))
-        self._download_package(link)
         stop_event = threading.Event()
         hooks = PhoneHooks(
             enter_compute=self.slots.hold_slot,
@@ -140,18 +139,20 @@ class SimulatedPhone:
         )
         if (factor := HARMFUL_GRADIENT_FACTORS.get(self.settings.harm)) and self._is_harmful():
             hooks = dataclasses.replace(hooks, transform_gradient=lambda gradient: factor * gradient)
-        result = train_phone(
-            self.runtime,
-            messages,
-            self.directory,
-            self.phone_settings,
-            max_epochs=self.settings.epochs_per_launch
-            or (1 if self.settings.arrivals == "nightly" else None),
-            stop_event=stop_event if self.settings.steps_per_session else None,
-            observer=_StepLimit(self.settings.steps_per_session, stop_event),
-            hooks=hooks,
-            link=link,
-        )
+        with link.share_connection():
+            self._download_package(link)
+            result = train_phone(
+                self.runtime,
+                messages,
+                self.directory,
+                self.phone_settings,
+                max_epochs=self.settings.epochs_per_launch
+                or (1 if self.settings.arrivals == "nightly" else None),
+                stop_event=stop_event if self.settings.steps_per_session else None,
+                observer=_StepLimit(self.settings.steps_per_session, stop_event),
+                hooks=hooks,
+                link=link,
+            )
         has_final_text = night_index >= self.settings.nights - 1
         if result.is_finished and (has_final_text or result.is_run_closed):
             return SessionOutcome(SessionEnd.FINISHED)

@@ -92,6 +92,8 @@ class FileSource:
         with self._lock:
             self._is_aborted = True
             for connection in self._connections.values():
+                if self._secret:
+                    connection.release_socket()
                 connection.abort()
 
     @contextlib.contextmanager

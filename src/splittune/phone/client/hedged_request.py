@@ -54,7 +54,9 @@ def send_hedged_request(
                 timeout_seconds=min(REQUEST_TIMEOUT_SECONDS, deadline - time.monotonic()),
                 max_reply_bytes=MAX_REPLY_BYTES,
             )
-        return decode_reply(status, body, reply_type)
+            reply = decode_reply(status, body, reply_type)
+            connection.release_socket()
+        return reply
 
     due_times = dict.fromkeys(urls, 0.0)
     """Of the URLs that have no open request."""

@@ -30,6 +30,8 @@ from splittune.protocol.shard_url import parse_shard_url
 CONNECT_TIMEOUT_SECONDS = 3.0
 TCP_TIMEOUT_SECONDS = 5
 """A peer that acknowledges neither data nor keep-alive probes for this long is dead."""
+MAX_SPARE_SECONDS = 10.0
+"""Idle time after which a shared connection is not used, since the network may have changed."""
 _TCP_OPTIONS = {
     "TCP_NODELAY": 1,
     "TCP_KEEPIDLE": 2,
@@ -65,6 +67,26 @@ class Link:
         self.address_cache: AddressCache = {}
         self.bulk_upload_lock = threading.Lock()
         self._lock = threading.Lock()
+        self._shares_connection = False
+        self._spare: HttpConnection | None = None
+
+    @contextlib.contextmanager
+    def share_connection(self) -> Iterator[None]:
+        """Keep the last `runs`, `describe` or download connection for the next request to that shard."""
+        self._shares_connection = True
+        try:
+            yield
+        finally:
+            self._shares_connection = False
+            if spare := self.swap_spare(None):
+                spare.close()
+
+    def swap_spare(self, connection: "HttpConnection | None") -> "HttpConnection | None":
+        """Return the connection that is not kept, which the caller then owns."""
+        with self._lock:
+            if self._shares_connection or connection is None:
+                self._spare, connection = connection, self._spare
+        return connection
 
     def claim_bytes(self, byte_count: int) -> None:
         """Call before a transfer. Raises ByteLimitError if it would exceed `max_bytes`."""
@@ -146,7 +168,7 @@ class _MeteredSocket(socket.socket):
     def __init__(self, connected: socket.socket, link: Link, add_bytes: Callable[[int, int], None]) -> None:
         super().__init__(fileno=connected.detach())
         self._link = link
-        self._add_bytes = add_bytes
+        self.add_bytes = add_bytes
         self._is_awaiting_reply = False
         self.deadline = 0.0
         self.renewal_seconds: float | None = None
@@ -179,7 +201,7 @@ class _MeteredSocket(socket.socket):
         while unsent:
             sent_bytes = self._call_before_deadline(self.send, unsent)
             self.remaining_bytes -= sent_bytes
-            self._add_bytes(sent_bytes, 0)
+            self.add_bytes(sent_bytes, 0)
             unsent = unsent[sent_bytes:]
 
     def recv(self, size: int, flags: int = 0) -> bytes:
@@ -193,7 +215,7 @@ class _MeteredSocket(socket.socket):
             self._link.claim_bytes(size)
         data = self._call_before_deadline(receive, size)
         self.remaining_bytes -= len(data)
-        self._add_bytes(0, len(data))
+        self.add_bytes(0, len(data))
         if self._is_awaiting_reply:
             # After the first byte, so that the round trip does not overlap the shard's own time.
             self._is_awaiting_reply = False
@@ -355,6 +377,8 @@ class HttpConnection:
         )
         hosts, first = [(item._host, item._port) for item in direct], connections[0]
         with contextlib.suppress(OSError):
+            if first._take_spare():
+                return 0
             connected, host = race_hosts(hosts, first._connect_timeout_seconds, first._link.address_cache)
             with contextlib.ExitStack() as stack:
                 winner = stack.enter_context(contextlib.closing(connections[hosts.index(host)]))
@@ -370,6 +394,16 @@ class HttpConnection:
                 self._socket.close()
             self._socket = None
             self._stream = None
+
+    def release_socket(self) -> None:
+        """Close an idle TLS socket, or leave it to the link during `Link.share_connection`."""
+        spare = HttpConnection(self.url, self._ssl_context, self._link, self._connect_timeout_seconds)
+        with self._close_lock:
+            if self._is_in_request or not isinstance(self._stream, SSLTransport):
+                return
+            spare._take_socket(self)
+        if unused := self._link.swap_spare(spare):
+            unused.close()
 
     def avoid_address(self) -> None:
         """Call after a failure of the server. If its host has another address, the next request uses that."""
@@ -414,7 +448,7 @@ class HttpConnection:
         """Return the request's deadline. An address with an invalid certificate does not hide the others."""
         refused_addresses = []
         while True:
-            if not self.is_open:
+            if not (self.is_open or self._take_spare()):
                 self._connect_socket(end_bytes)
             assert self._socket is not None
             deadline = time.monotonic() + timeout_seconds
@@ -433,6 +467,36 @@ class HttpConnection:
                     raise
                 refused_addresses.append(address)
                 self.close()
+
+    def _take_spare(self) -> bool:
+        """Take the link's spare socket if it leads to this server, under the same trusted authorities."""
+        if (spare := self._link.swap_spare(None)) is None:
+            return False
+        with contextlib.closing(spare):
+            is_usable = (
+                (spare._scheme, spare._host, spare._port) == (self._scheme, self._host, self._port)
+                and spare.idle_seconds < MAX_SPARE_SECONDS
+                and spare.is_open
+                and (authorities := spare._ssl_context.get_ca_certs(binary_form=True))
+                and authorities == self._ssl_context.get_ca_certs(binary_form=True)
+            )
+            if is_usable:
+                self._take_socket(spare)
+                self._configure_socket()
+        return bool(is_usable)
+
+    def _take_socket(self, owner: "HttpConnection") -> None:
+        assert owner._socket is not None
+        owner._socket.add_bytes = self._add_bytes
+        with self._close_lock:
+            self.close()
+            self._socket, self._stream, owner._socket, owner._stream = (
+                owner._socket,
+                owner._stream,
+                None,
+                None,
+            )
+            self._is_direct = owner._is_direct
 
     def _connect_socket(self, end_bytes: int) -> None:
         def claim_bytes(byte_count: int) -> None:
@@ -458,17 +522,21 @@ class HttpConnection:
         with self._close_lock:
             self._socket = _MeteredSocket(connected, self._link, self._add_bytes)
             self._stream = self._socket if self._scheme == "http" else None
-            if self._is_aborted:
+        self._configure_socket()
+        self._link.wait_for_round_trip()
+
+    def _configure_socket(self) -> None:
+        with self._close_lock:
+            if self._is_aborted or (metered := self._socket) is None:
                 raise ConnectionAbortedError("the request was cancelled")
-        self._peer_address = self._socket.getpeername()
+        self._peer_address = metered.getpeername()
         timeout_options = {
             "TCP_KEEPCNT": self.tcp_timeout_seconds - _TCP_OPTIONS["TCP_KEEPIDLE"],
             "TCP_USER_TIMEOUT": 1000 * self.tcp_timeout_seconds,
         }
         for name, value in (_TCP_OPTIONS | timeout_options).items():
             if hasattr(socket, name):
-                self._socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
-        self._link.wait_for_round_trip()
+                metered.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
     def _send_request(self, head: bytes, body: bytes, on_progress: Callable[[int], None] | None) -> None:
         assert self._stream is not None
