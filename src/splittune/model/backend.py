@@ -35,7 +35,7 @@ class Backend:
 
     @property
     def fuses_softmax(self) -> bool:
-        """Whether `FusedSoftmax` is faster for a narrow head. It holds the weight twice more."""
+        """Whether `FusedSoftmax` is faster for a narrow head. It holds three more copies of the weight."""
         has_registers = torch.backends.cpu.get_cpu_capability() == "AVX512"
         return self.packs_weights and self.matrix_dtype is torch.float32 and has_registers
 

@@ -155,6 +155,11 @@ class FusedSoftmax:
             for weight in (logit_weight, row_weight)
         )
         self._weights = _group_outputs(logit_tiles), _group_outputs(row_tiles.mT)
+        self._logit_columns = np.ascontiguousarray(logit_weight.T)
+
+    def compute_logits(self, hidden: np.ndarray) -> np.ndarray:
+        """For a few rows, whose product takes less time than setting up a call of oneDNN."""
+        return hidden @ self._logit_columns
 
     def reduce_vocabulary(self, hidden: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Return each row's mean of `row_weight` under the softmax of its logits, and their logsumexp."""

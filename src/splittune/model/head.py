@@ -22,7 +22,7 @@ from splittune.model.linear import (
     is_int8_faster,
     pad_rows,
 )
-from splittune.model.logit_scans import find_aligned_tokens, sample_censored_tokens
+from splittune.model.logit_scans import QUANTILE_COUNT, find_aligned_tokens, sample_censored_tokens
 from splittune.model.loss import list_labels, subtract_label_terms
 from splittune.model.low_rank import factor_rows
 from splittune.model.operations import round_up
@@ -160,14 +160,15 @@ class OutputHead:
         return float(losses.sum(dtype=torch.float64)), download_tensor(gradient)
 
     @flush_denormals()
+    @np.errstate(all="ignore")
     def estimate_censored_gradient(self, hidden: np.ndarray, min_losses: np.ndarray) -> np.ndarray:
         """Return each row's gradient of `-log P(the label's loss exceeds min_loss)`, which needs no label."""
         gradient = np.empty_like(hidden)
         for rows in self.iterate_row_chunks(len(hidden)):
             logits = self._compute_logit_array(hidden[rows])
             probabilities, token_ids = sample_censored_tokens(logits, min_losses[rows])
-            likely_rows, other_rows = self._read_row_array(token_ids).mean(2)
-            gradient[rows] = probabilities[:, None] * (likely_rows - other_rows)
+            likely_rows, other_rows = self._read_row_array(token_ids)
+            gradient[rows] = np.einsum("i,ijk->ik", probabilities / QUANTILE_COUNT, likely_rows - other_rows)
         return gradient
 
     @np.errstate(all="ignore")
@@ -223,6 +224,8 @@ class OutputHead:
         return torch.cat(norms).numpy()
 
     def _compute_logit_array(self, hidden: np.ndarray) -> np.ndarray:
+        if self._fused is not None:
+            return self._fused.compute_logits(hidden)
         return np.ascontiguousarray(self.compute_logits(torch.from_numpy(hidden)).numpy())
 
     def _read_row_array(self, token_ids: np.ndarray) -> np.ndarray:

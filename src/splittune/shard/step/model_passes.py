@@ -101,6 +101,6 @@ class PassModel(NamedTuple):
                 next(verdicts) if step.gradient_sample else True,
             )
             for step, rows, adapter_gradient, loss_sum in zip(
-                steps, layout.step_rows, np.split(adapter_gradients, len(steps)), loss_sums, strict=True
+                steps, layout.step_rows, adapter_gradients.reshape(len(steps), -1), loss_sums, strict=True
             )
         ]
