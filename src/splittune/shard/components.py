@@ -66,7 +66,7 @@ class ShardComponents:
         self._lease = LeaseHolder(shard_id, options.url, self.drain, self.runs)
         worker_count = options.worker_count
         max_token_count = worker_count * options.pass_batch_count * settings.max_in_flight_tokens_per_worker
-        self._threads = WorkerThreads(worker_count, options.thread_count)
+        self._threads = WorkerThreads(worker_count, options.thread_count, options.shares_core)
         self._resources = ShardResources(
             worker_count, max_token_count, options.pass_batch_count, options.divides_passes
         )

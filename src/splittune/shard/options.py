@@ -69,6 +69,11 @@ class ShardOptions:
         return count_usable_cores() > 1
 
     @property
+    def shares_core(self) -> bool:
+        """Whether the passes compute on the core of the event loop."""
+        return not (self.uses_child_processes or self.uses_gpu)
+
+    @property
     def pass_process_count(self) -> int:
         core_count = self.worker_count * max(self.thread_count, self.gradient_core_count)
         return min(core_count, count_usable_cores()) if self.uses_child_processes and not self.uses_gpu else 0

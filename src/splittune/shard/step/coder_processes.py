@@ -1,7 +1,7 @@
 """Keeps each attempt's coder in a child process, so that coding does not stop at the shard's GIL."""
 
-import asyncio
 import contextlib
+import functools
 import itertools
 import operator
 from collections.abc import Callable, Coroutine, Iterator
@@ -17,6 +17,7 @@ from splittune.forking import ForkedWorkers, WorkerExitError
 from splittune.model.backend import set_thread_count
 from splittune.model.spec import ModelSpec
 from splittune.shard.refusals import build_retryable_refusal
+from splittune.shard.step.call_runner import CallRunner
 from splittune.training.shard_coder import ShardCoder, warm_up_codec
 
 MAX_CODEC_COUNT = 64
@@ -73,13 +74,13 @@ def _close_coder(number: int) -> None:
 
 
 class _CoderWorker:
-    """Runs calls in order, in one child. Without one, it runs them on its own thread."""
+    """Runs calls in order, in one child. Without one, it runs them in this process."""
 
-    def __init__(self, has_child: bool) -> None:
+    def __init__(self, has_child: bool, shares_core: bool = False) -> None:
         functions: list[Callable[..., Any]] = [_load_codec, _open_coder, _call_coder, _close_coder]
         self.child = ForkedWorkers(functions, 1) if has_child else None
         self.call_function: Callable[..., Any] = self.child.call_function if self.child else operator.call
-        self.executor = ThreadPoolExecutor(1, "codec", set_thread_count, (1,))
+        self.runner = CallRunner(ThreadPoolExecutor(1, "codec", set_thread_count, (1,)), shares_core)
         self.call_count = 0
         self.coder_count = 0
 
@@ -96,7 +97,7 @@ class CoderProcesses:
 
     def __init__(self, process_count: int) -> None:
         self._workers = [_CoderWorker(has_child=True) for _ in range(process_count)]
-        self._fallback_worker = _CoderWorker(has_child=False)
+        self._fallback_worker = _CoderWorker(has_child=False, shares_core=not process_count)
         self._numbers = itertools.count()
 
     def collect_metrics(self) -> dict[str, float]:
@@ -122,10 +123,10 @@ class CoderProcesses:
             return worker.call_function(_call_coder, number, *arguments)
 
         async def call_coder(method: Callable[..., Any], *arguments: Any) -> Any:
-            call = worker.executor.submit(run_call, method, *arguments)
+            call = functools.partial(run_call, method, *arguments)
             worker.call_count += 1
             try:
-                return await asyncio.wrap_future(call)
+                return await worker.runner.run_call((source.run_id, method), context.layout.row_count, call)
             except WorkerExitError as error:
                 detail = "the process of the step's coder has exited"
                 raise build_retryable_refusal(RefusalCode.ATTEMPT_EXPIRED, detail) from error
@@ -139,7 +140,7 @@ class CoderProcesses:
             worker.coder_count -= 1
             # An executor refuses calls while the interpreter exits.
             with contextlib.suppress(RuntimeError):
-                worker.executor.submit(worker.call_function, _close_coder, number)
+                worker.runner.submit_cleanup(functools.partial(worker.call_function, _close_coder, number))
 
 
 def _get_load(worker: _CoderWorker) -> tuple[int, int]:

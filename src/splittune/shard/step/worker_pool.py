@@ -12,6 +12,7 @@ from splittune.shard.admission.workers import Pass
 from splittune.shard.refusals import build_retryable_refusal
 from splittune.shard.run_gate import RunGate
 from splittune.shard.step.attempts import Attempt
+from splittune.shard.step.call_runner import CallRunner
 from splittune.shard.step.model_passes import PassInput, PassKind, PassModel, PassOutput
 from splittune.shard.step.pass_processes import PassProcesses
 
@@ -21,9 +22,10 @@ _PassResults = tuple[list[PassOutput | Exception], AdapterVersion]
 class WorkerThreads:
     """Of all runs. Each computes a pass, or waits for the processes that do."""
 
-    def __init__(self, worker_count: int, thread_count: int) -> None:
+    def __init__(self, worker_count: int, thread_count: int, shares_core: bool = False) -> None:
         """`thread_count` is that of each worker."""
         self.pass_executor = ThreadPoolExecutor(worker_count, "worker", set_thread_count, (thread_count,))
+        self.pass_runner = CallRunner(self.pass_executor, shares_core)
         self.evaluation_lock = asyncio.Lock()
         """Evaluations occupy at most one worker."""
         self.pass_failed = asyncio.Event()
@@ -95,7 +97,7 @@ class WorkerPool:
             version = self._gate.tracker.shard_version
             return self._compute_outputs(kind, steps, version, core_count), version
 
-        return await asyncio.wrap_future(self._threads.pass_executor.submit(run_steps))
+        return await self._threads.pass_runner.run_call((id(self), kind), started_pass.token_count, run_steps)
 
     def _compute_outputs(
         self, kind: PassKind, steps: list[PassInput], version: AdapterVersion, core_count: int
