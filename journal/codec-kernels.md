@@ -24,6 +24,9 @@ The aim for the shard was a third. **It is missed**, at 43%.
 With the old search for row rotations in place of the new one, every output of both recordings is bit-identical. The new search multiplies by reciprocals, so of two rows that
 are each other's best partner it often takes the other first. Each tensor's bytes then differ by at most 0.003%. At 1B the errors agree in all four printed digits.
 
+Both versions also coded 7,245 random matrices of odd shapes and extreme ranges, half of them with numba's bounds checks. Each decoded the new stream to the same bits, and they
+agreed on 43,470 corrupted streams. With the old search for rotations, 1% of the streams differed, by under 0.002% of the bytes in sum. All adapter frames were identical.
+
 ## Each change alone
 Milliseconds a step that return when only that part is replaced by its old code, alternately in one process. The noise is about 0.1 and 2.5.
 
