@@ -151,6 +151,7 @@ def test_saturated_shard_refuses_the_next_step_of_a_phone_with_a_step_in_flight(
     fields = {field.name: AsyncMock() for field in dataclasses.fields(GrantService)}
     fields["gate"].tracker.shards = leases
     fields["gate"].require_store_contact = contextlib.nullcontext
+    fields["references"].prepare_move = Mock()
     fields |= {
         "admission": Mock(is_saturated=True),
         "attempts": Mock(has_phone=lambda _: True),

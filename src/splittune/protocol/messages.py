@@ -4,7 +4,7 @@ Each is a MessagePack array of its fields in order. A sender may omit trailing f
 """
 
 import enum
-import re
+import itertools
 from collections.abc import Iterable
 from typing import Annotated, Literal, TypeVar
 
@@ -194,7 +194,7 @@ def decode_repetitions(row_mask: bytes, copy_counts: bytes, row_count: int) -> t
     mask = int.from_bytes(row_mask, "little")
     if mask & 1 or mask.bit_length() > row_count or mask.bit_count() != len(copy_counts):
         raise FrameError(f"row_mask must name one row from 1 to {row_count - 1} for each of copy_counts")
-    rows = (match.start() for match in re.finditer("1", f"{mask:b}"[::-1]))
+    rows = itertools.compress(itertools.count(), f"{mask:b}"[::-1].encode().replace(b"0", b"\0"))
     return tuple(zip(rows, copy_counts, strict=True))
 
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from splittune.monitoring import create_counters
 from splittune.objects.cache import CACHE_PAGE_NAME_COUNT, CacheChanges
+from splittune.objects.cache_directory import DirectoryCache
 from splittune.shard.reference_client import CacheClient, order_clients
 
 BATCH_INTERVAL_SECONDS = 0.5
@@ -93,6 +94,8 @@ class ReferenceWriter:
         self.changes: dict[bytes, PhoneChanges] = {}
         """By phone ID, in the order of their next batch."""
         self._clients = clients
+        self._delays_changes = not all(isinstance(client.store, DirectoryCache) for client in clients)
+        """A directory has no cost for each request that a larger batch would share."""
         self._get_content = get_content
         self._discard_content = discard_content
         self._may_upload = may_upload
@@ -108,6 +111,8 @@ class ReferenceWriter:
             self._dispatcher = self._dispatcher or asyncio.create_task(self._dispatch_batches())
             if self._batch_tasks:
                 self._state_changed.set()
+        if not self._delays_changes:
+            self.start_flush(phone_id)
         return self.changes[phone_id]
 
     def start_flush(self, phone_id: bytes) -> None:

@@ -17,6 +17,8 @@ from splittune.protocol.refusals import REFUSAL_RULES
 
 logger = logging.getLogger(__name__)
 
+MAX_COMMIT_COUNT = 12
+"""A step holds its share of the computing limit while it waits, which takes up to 1 / this of a commit."""
 MAX_PENDING_UPDATE_COUNT = 1024
 MAX_PENDING_BYTES = 2**30
 RETRY_SECONDS = 1.0
@@ -49,7 +51,7 @@ class GroupCommitter:
         self._queued: dict[asyncio.Future[Outcome], AnyUpdate] = {}
         self._committing: dict[asyncio.Future[Outcome], AnyUpdate] = {}
         self._pending_bytes = 0
-        self._pipeline = CommitPipeline()
+        self._pipeline = CommitPipeline(MAX_COMMIT_COUNT)
         self._is_stopped = False
         self._is_store_available = True
         self._failure_time = -math.inf
