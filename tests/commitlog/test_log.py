@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from splittune.commitlog import LogFollower, StoreSet, copy_log, create_log, read_blob, read_tip, write_blob
+from splittune.commitlog.leader import MAX_BATCH_SIZE_BYTES
 from splittune.commitlog.store_set import MAX_STRAGGLER_COUNT
 from splittune.errors import (
     ConfigurationError,
@@ -102,29 +103,17 @@ async def test_idle_leader_writes_nothing_and_notices_its_successor():
 
 
 @on_virtual_clock
-async def test_deferred_commits_share_the_idle_check_and_still_notice_a_successor():
+async def test_every_waiting_commit_ends_when_the_leader_stops():
     network = Network(1)
-    await (await start_leader(network)).close()
-    get_time = asyncio.get_running_loop().time
-
-    async def commit_repeatedly():
-        while True:
-            await leader.commit(is_deferred=True)
-
-    leader = await LogFollower(network.connect()).claim(collection_interval_seconds=None)
-    tasks = [asyncio.create_task(commit_repeatedly()) for _ in range(10)]
-    request_count = count_requests(leader.stores, "list_objects")
-    await asyncio.sleep(100)
-    assert count_requests(leader.stores, "list_objects") - request_count <= 100
-
-    start_time = get_time()
-    leader.submit(b"x")
-    await leader.commit(is_deferred=True)
-    assert get_time() - start_time < 4 * network.round_trip_seconds
-    assert await read_records(network.connect()) == [b"x"]
-
-    await LogFollower(network.connect()).claim()
-    for call in (leader.commit(is_deferred=True), *tasks, leader.commit(is_deferred=True)):
+    leader = await start_leader(network)
+    network.replicas[0].is_up = False
+    tasks = []
+    for _ in range(3):
+        leader.submit(bytes(MAX_BATCH_SIZE_BYTES))
+        tasks.append(asyncio.create_task(leader.commit()))
+        await asyncio.sleep(1)
+    await leader.close()
+    for call in (*tasks, leader.commit()):
         with pytest.raises(NotLeaderError):
             await call
 
@@ -582,7 +571,7 @@ async def test_confirmed_time_precedes_the_last_check_and_covers_every_record():
     assert leader.confirmed_time is None
     await asyncio.sleep(network.round_trip_seconds)
     assert leader.confirmed_time is None
-    await leader.commit(is_deferred=True)
+    await asyncio.sleep(2 * network.round_trip_seconds)
     assert start_time <= leader.confirmed_time < get_time()
     await LogFollower(network.connect()).claim()
     await asyncio.sleep(2)

@@ -199,14 +199,13 @@ class LogLeader(ChainReader):
         if is_acknowledged:
             self._batches[-1].header_changes["acknowledged_index"] = None
 
-    async def commit(self, *, is_deferred: bool = False) -> LogPosition:
+    async def commit(self) -> LogPosition:
         """Return once all submitted records are committed, and no other leader preceded this call.
 
         It waits through outages, and may be cancelled. After an error, the leader has stopped, and the
-        caller's state may be ahead of the log. With `is_deferred`, the call itself causes no request: if
-        no record is submitted, it waits for another call's or the periodic check.
+        caller's state may be ahead of the log.
         """
-        await self._wait_for_batch(self._batches[-1], is_deferred=is_deferred)
+        await self._wait_for_batch(self._batches[-1])
         return self.position
 
     async def publish(self) -> None:
@@ -241,9 +240,8 @@ class LogLeader(ChainReader):
         self._task.cancel()
         await asyncio.wait([self._task])
 
-    async def _wait_for_batch(self, batch: _Batch, *, is_deferred: bool = False) -> None:
-        if not is_deferred:
-            self._has_work.set()
+    async def _wait_for_batch(self, batch: _Batch) -> None:
+        self._has_work.set()
         if not self._task.done():
             await batch.has_ended.wait()
         if not batch.is_committed:

@@ -38,8 +38,6 @@ FILE_PART_BYTES = 2**22
 class GroupCommit:
     outcomes: list[list[Outcome | None]]
     """For each submission, the result of a `Submit` function."""
-    groups: dict[Stream, tuple[bytes, bytes]] = dataclasses.field(default_factory=dict)
-    """The ID and the encoded sum of each stream's last saved group."""
 
 
 class Ledger(LedgerReader):
@@ -110,7 +108,7 @@ class Ledger(LedgerReader):
         batches = [list(range(len(submissions)))]
         while batches:
             indices = batches.pop()
-            outcomes = self._commit_together([submissions[index] for index in indices], commit)
+            outcomes = self._commit_together([submissions[index] for index in indices])
             for index in indices:
                 sums = submissions[index].sums
                 commit.outcomes[index] = [next(outcomes[key]) for key in sums for _ in sums[key].updates]
@@ -122,9 +120,7 @@ class Ledger(LedgerReader):
                 batches += [undecided[len(undecided) // 2 :], undecided[: len(undecided) // 2]]
         return commit
 
-    def _commit_together(
-        self, submissions: list[Submission], commit: GroupCommit
-    ) -> dict[Stream, Iterator[Outcome | None]]:
+    def _commit_together(self, submissions: list[Submission]) -> dict[Stream, Iterator[Outcome | None]]:
         all_sums = [item.sums for item in submissions]
         totals = {
             stream: combine_sums(self.run_constants, stream, sums)
@@ -141,7 +137,6 @@ class Ledger(LedgerReader):
         shard_ids = ",".join(sorted({item.shard_id for item in submissions}))
         if (decisions := self.call(updates.commit_updates, shard_ids, stored_sums)) is not None:
             return {stream: (item.outcome for item in items) for stream, items in decisions.items()}
-        commit.groups |= {key: (stored_sums[key].group_id, totals[key].gradient_sum) for key in totals}
         return {key: iter(updates.build_receipts(key, total.updates)) for key, total in totals.items()}
 
     def commit_round(self, proposal: RoundProposal) -> bool:

@@ -10,7 +10,6 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from typing import Any, NoReturn, TypeVar
 
 from splittune.commitlog import LogFollower, LogLeader, LogPosition, StoreSet, read_blob, read_tip, write_blob
-from splittune.commitlog.leader import IDLE_CHECK_INTERVAL_SECONDS
 from splittune.errors import (
     ConfigurationError,
     LedgerRollbackError,
@@ -158,12 +157,10 @@ class LedgerNode:
         await self.resign()
         await self.stores.close()
 
-    async def call(
-        self, function: Callable[..., Result], *args: Any, run_id: bytes = b"", is_deferred: bool = False
-    ) -> Result:
+    async def call(self, function: Callable[..., Result], *args: Any, run_id: bytes = b"") -> Result:
         """Call `function` on the leader's state, and return or raise only once the log covers the outcome.
 
-        An operation of the kind PEEK returns at once. `is_deferred` is that of `LogLeader.commit`.
+        An operation of the kind PEEK returns at once.
         """
         writer = self._require_writer()
         run = functools.partial(writer.apply, function, *args, run_id=run_id)
@@ -174,7 +171,7 @@ class LedgerNode:
                 await self._commit(writer)
             raise
         if not (isinstance(function, Operation) and function.kind is OperationKind.PEEK):
-            await self._commit(writer, is_deferred=is_deferred)
+            await self._commit(writer)
         return result
 
     async def call_batch(self, calls: Sequence[Call]) -> list[Any]:
@@ -239,11 +236,10 @@ class LedgerNode:
             raise NotLeaderError("this process does not lead the ledger")
         return self._writer
 
-    async def _commit(self, writer: StateWriter, *, is_deferred: bool = False) -> None:
-        delay_seconds = IDLE_CHECK_INTERVAL_SECONDS if is_deferred else 0.0
+    async def _commit(self, writer: StateWriter) -> None:
         try:
-            async with asyncio.timeout(self._timeout_seconds and self._timeout_seconds + delay_seconds):
-                await writer.leader.commit(is_deferred=is_deferred)
+            async with asyncio.timeout(self._timeout_seconds):
+                await writer.leader.commit()
         except TimeoutError:
             raise StoreUnavailableError(
                 f"the store did not confirm a commit within timeout_seconds={self._timeout_seconds:g}"
