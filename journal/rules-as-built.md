@@ -49,7 +49,7 @@ name never gets a second content. Claims, entries and manifests are MessagePack 
 | --- | --- | --- |
 | `log/EPOCH-000000000000.claim` | The leader's address | Never |
 | `log/EPOCH-INDEX.entry` | The parent's position, records, changes to the live and the lost objects, the blob floor | 10 to 20 s after it was packed |
-| `packs/LAST-FIRST-EPOCH` | Consecutive entries: 4 MiB, or 4,096 | Never |
+| `packs/LAST-FIRST-EPOCH` | Consecutive entries: 4 MiB, or 1,024 | Never |
 | `packs/LAST-FIRST-EPOCH.partial` | A second copy of the unpacked entries | 10 to 20 s after the next |
 | `snapshots/EPOCH-INDEX-RANDOM.NUMBER`, `.manifest` | The state after that entry | When two newer ones exist |
 | `blobs/INDEX-RANDOM` | A vector, or a value that must be erasable | Once it is not live and below the floor |
@@ -80,8 +80,8 @@ since that equals a late PUT. No commit waits for it.
 *floor* (`StaleBlobError`: write it again). Every 10 s, the leader raises the floor to the index of 10 s before, and deletes what is below the committed
 floor and was not live in two passes. No later leader accepts such a blob, so a deposed leader's deletions are safe too. A removed blob is gone after 10 to 30 s.
 
-**Snapshots** only save time. One is due after 2 MiB of entries, each counted as 4 KiB more than its size, or after an eighth of the last snapshot's size if
-that is more. This bounds the listing and the replay of a cold start.
+**Snapshots** only save time. One is due after 2 MiB of entries, each counted as 4 KiB more than its size, or after half of the last snapshot's size up to
+32 MiB, or an eighth of it, whichever is most. This bounds the listing and the replay of a cold start.
 
 **Packs.** Every process keeps the unpacked entries in memory, and snapshots include them. The leader writes each full pack, adds it to the live set, and then
 deletes its entries. While it commits, it also writes all unpacked entries as one *partial pack*, with a pause of 1 s and 1 s more for each MiB. A reader that misses an entry reads its pack. A replica keeps listing its highest entry, which may be its only trace of an epoch.
@@ -109,17 +109,17 @@ log's length, and does not pause after a new loss. An object is lost once all st
 | Loop | Pause between passes | A loss is noticed within about |
 | --- | --- | --- |
 | Objects that a read or the collector's listing has missed, and `lost_names` | 1 s | 1 s of a failed read, or 11 s of a blob's deletion |
-| Unpacked entries, newest first | 1 s | 1 s for each 16 entries, so 4.3 minutes at most |
+| Unpacked entries, newest first | 1 s | 1 s for each 16 entries, so about a minute at most |
 | The newest snapshot | 10 s | 10 s, and 8 minutes for each GB |
 | Live blobs and packs, from a random start | 10 s | 10 s, and 8 minutes for each GB or 8,000 objects |
 
-Updates are acknowledged until then. A claimant that misses the tail's parent, as after a rollback, checks its entries and lists the blobs before its first commit.
+Updates are acknowledged until then. On a bucket, the last three loops read one object in 20 s while the log does not grow. A claimant that misses the tail's parent or an unpacked entry, as after a rollback, checks its entries and lists the blobs before its first commit.
 `lost_names` is part of the log, so it survives a takeover. A name leaves it when a copy returns, or when a record
 removes the blob or pack from the live set.
 
 ### Cost
 
-In sequential store requests, a blob takes 1, a commit 2, a read at the leader 1, and a takeover by a current follower 9 to 11.
+In sequential store requests, a blob takes 1, a commit 2 (1 on `splittune store`), a read at the leader 1, and a takeover by a current follower 9 to 11.
 Commits and reads first wait for the commit in progress.
 
 ## The ledger

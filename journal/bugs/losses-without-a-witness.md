@@ -24,12 +24,14 @@ A model as tester then showed that the usual case still put back such a round. `
 
 That test then failed once in a model's review. The scrubber had rewritten the tail's parent, from which a claimant infers a rollback, so the gap stayed. The former leader no longer infers what it knows.
 
-A follower that claims first still infers it, as a model's review pointed out. The former leader or the follower's scrubber then fills the gap. If both aggregators stop before that, the log does not load,
-and steps that the follower has acknowledged lie behind the gap. This is **open**: the direct fix reads every unpacked entry at each election, which was not timed.
-Test: `test_update_survives_a_gap_across_which_a_follower_has_claimed`.
+A follower that claims first still infers it, as a model's review pointed out. If both aggregators stopped before either had filled the gap, the log did not load, and steps that the follower had
+acknowledged lay behind the gap. Reading every unpacked entry at each election would take up to 1,024 requests. A claimant that has been following now lists them instead, while it reads the tail's parent, and reads only those that
+are not listed. A takeover still takes at most ten round trips in the simulation; a bucket may need a second page. Tests: `test_update_survives_a_gap_across_which_a_follower_has_claimed` and `test_claimant_fills_a_gap_before_the_parent_of_the_tail`.
 
-The retention fails if the store is replaced within about a second of that round, or if the leader dies after it has written into the replacement. Stopping all aggregators, emptying the store and restoring again then works.
-Test: `test_round_after_a_complete_backup_survives_its_restore_under_the_leader`.
+The retention failed if the store was replaced within about a second of that round, before the leader had read its blobs. The leader writes those blobs itself, so it now keeps all that it has written in the last 2 s, up to 256 MiB.
+Tests: `test_round_after_a_complete_backup_survives_its_restore_under_the_leader` and `test_round_directly_before_the_loss_survives_a_restore_under_the_leader`.
+
+The retention still fails if the leader dies after it has written into the replacement. Stopping all aggregators, emptying the store and restoring again then works.
 
 ## Why the rest has no fix
 
