@@ -53,6 +53,7 @@ class Scrubber:
         self._interval_seconds = interval_seconds
         self._copied_count = leader.chain.next_index
         self._has_marker = False
+        self._unreported_names: set[str] = set()
 
     async def run(self) -> None:
         """Each kind of object has its own loop, so that a long history does not delay the others."""
@@ -67,6 +68,7 @@ class Scrubber:
         await run_until_first_ends(
             repeat_pass(self._write_partial_pack, short_delay_seconds),
             repeat_pass(self._check_suspects, short_delay_seconds),
+            repeat_pass(self._report_losses, short_delay_seconds),
             repeat_pass(self._check_entries, short_delay_seconds),
             repeat_pass(self._check_snapshot, self._interval_seconds),
             repeat_pass(self._check_blobs, self._interval_seconds),
@@ -100,7 +102,9 @@ class Scrubber:
         names = sorted(self._chain.live_blobs)
         # With a fixed start, leaders that are replaced during each pass would never reach the last names.
         offset = int(secrets.token_hex(4), 16) % max(len(names), 1)
-        await self._check_objects(names[offset:] + names[:offset])
+        names = names[offset:] + names[:offset]
+        # `_check_suspects` reads the lost ones.
+        await self._check_objects(name for name in names if name not in self._chain.lost_names)
 
     async def _check_objects(self, names: Iterable[str], *, may_idle: bool = True) -> None:
         for name in names:
@@ -132,20 +136,27 @@ class Scrubber:
             logger.warning("the store has lost the entry %s, which the leader writes again", name)
             await self._stores.write_object(name, content)
         elif (content is None) != (name in chain.lost_names):
-            await self._record_loss(name, content is None)
+            self._record_loss(name, content is None)
         else:
             await _pause_after_read(content or b"")
 
-    async def _record_loss(self, name: str, is_lost: bool) -> None:
+    def _record_loss(self, name: str, is_lost: bool) -> None:
+        """The pass does not wait for the commit, so that many losses share an entry."""
         if name not in self._chain.live_blobs:
             return
         self._leader.submit_changes(loss_changes={name: is_lost})
         if is_lost and name.startswith(PACK_PREFIX):
             # A cold start may need the pack until then.
             self._leader.request_snapshot()
-        await self._leader.commit()
-        if name in self._chain.lost_names:
-            logger.error("%s", self._stores.create_loss_error(name))
+        self._unreported_names.add(name)
+
+    async def _report_losses(self) -> None:
+        """Only after a commit, since a deposed leader also misses what its successor has deleted."""
+        if names := self._unreported_names.copy():
+            await self._leader.commit()
+            self._unreported_names -= names
+            for name in sorted(names & self._chain.lost_names):
+                logger.error("%s", self._stores.create_loss_error(name))
 
     async def _check_snapshot(self) -> None:
         await self._pause_while_idle()
