@@ -80,4 +80,7 @@ The roofline is estimated from the kernels' rates on this machine: 15 ns for a l
 The format has about 40 fields in a payload, each with its own checksum term, and one serial state for all magnitudes. Parsing a whole payload in one kernel would save an estimated 0.5 ms,
 and turn its error messages into status codes. The label term is 28% of the shard's time. Storing it at 16 bits would remove that, and take over four times the bytes.
 
-On this processor a bfloat16 product with a 1B basis takes 107 ms, and a float32 one 62. The codec follows the model's backend, so that choice decides a third of a 1B shard's time in the codec.
+## bfloat16 without AMX
+On this processor a bfloat16 product with a 1B basis takes 107 ms, and a float32 one 62, although it has AVX512-BF16. The codec followed the model's backend, and every figure above has that.
+It now takes float32 on an Intel processor without AMX, unless `precision` is `bfloat16`. A 1B shard's five visits then take 1,791, 1,877 and 1,895 ms, against 2,351, 2,407 and 2,441.
+Bytes change by at most 0.04%, and errors by 0.0001. Each basis that was bfloat16 takes 8 MB more at 1B. Only this one Intel model was measured.

@@ -55,6 +55,15 @@ class TorchProducts:
         return TorchProducts(dataclasses.replace(self.backend, matrix_dtype=torch.float32))
 
 
+def select_torch_products(compute: ComputeSettings) -> TorchProducts:
+    products, capabilities = TorchProducts(select_backend(compute)), torch.cpu.get_capabilities()
+    # Without AMX, Intel's bfloat16 products take 1.7 times as long as float32 (journal/codec-kernels.md).
+    is_float32_faster = "Intel" in capabilities.get("cpu_name", "") and not capabilities.get("amx_bf16")
+    if is_float32_faster and products.backend.device.type == "cpu" and compute.precision != "bfloat16":
+        return products.require_float32()
+    return products
+
+
 def _create_linear(weight: torch.Tensor, backend: Backend) -> FrozenLinear:
     # Packing would gain 3%, and double the memory with a copy for the backward product.
     return FrozenLinear(weight, None, dataclasses.replace(backend, packs_weights=False))

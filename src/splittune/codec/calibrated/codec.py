@@ -77,10 +77,9 @@ def _select_products(inputs: CodecInputs) -> Products:
     # oneDNN compiles a kernel for each shape, which takes longer than a narrow model's product.
     if inputs.compute is not None and not inputs.spec.architecture.is_narrow:
         # Imported here because a phone has no torch.
-        from splittune.codec.torch_products import TorchProducts
-        from splittune.model.backend import select_backend
+        from splittune.codec.torch_products import select_torch_products
 
-        products = TorchProducts(select_backend(inputs.compute))
+        products = select_torch_products(inputs.compute)
     return products.require_float32() if inputs.settings.error_bound < _MIN_BFLOAT16_ERROR_BOUND else products
 
 
