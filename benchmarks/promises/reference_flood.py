@@ -3,7 +3,7 @@
     python -m benchmarks.promises.reference_flood --steps-per-second 0 100 3000
 
 The shards are their reference buffers alone, in a few processes. A step reads one reference and writes one.
-The member and the log's client share the last core, and the shards get the others.
+The member, its cache and the log's client share the last core, and the shards get the others.
 """
 
 import argparse
@@ -89,13 +89,14 @@ def measure_member(executor, steps_per_second, arguments):
             for child in psutil.Process().children()
             if any(item.laddr.port == port for item in child.net_connections())
         )
-        for thread in member.threads():
+        (cache,) = member.children()
+        for thread in (*member.threads(), *cache.threads()):
             os.sched_setaffinity(thread.id, {arguments.member_core})
         calls = [
             executor.submit(run_process, store.url, steps_per_second, arguments) for _ in range(PROCESS_COUNT)
         ]
         time.sleep(WARM_UP_SECONDS)
-        member.cpu_percent()
+        member.cpu_percent(), cache.cpu_percent()
         other_cores = os.sched_getaffinity(0)
         os.sched_setaffinity(0, {arguments.member_core})
         latencies = asyncio.run(measure_put_latencies(store.url, arguments.seconds))
@@ -106,6 +107,7 @@ def measure_member(executor, steps_per_second, arguments):
                 f"p{p}": round(1000 * np.percentile(latencies, p), 1) for p in (50, 99, 100)
             },
             "member_cores": round(member.cpu_percent() / 100, 2),
+            "cache_cores": round(cache.cpu_percent() / 100, 2),
         }
         write_count = sum(call.result()["reference_writes_total"] for call in calls)
         return result | {"uploads_per_second": round(write_count / (WARM_UP_SECONDS + arguments.seconds))}

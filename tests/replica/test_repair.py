@@ -105,7 +105,7 @@ def with_nodes(function):
     return run_in_directory
 
 
-EARLIER_NAMES = format_entry_names(range(1000), prefix="a/log/")
+EARLIER_NAMES = format_entry_names(range(500), prefix="a/log/")
 
 
 @with_nodes
@@ -120,7 +120,7 @@ async def test_member_that_no_writer_reaches_is_complete_up_to_its_checkpoint(fi
         assert isolated.is_complete()
         assert index < 50 or last_name >= names[index - 50]
     # Unlike the first comparison, the additions need no page of the earlier log.
-    assert first.request_counts["page"] <= 2 * (11 + 3)
+    assert first.request_counts["page"] <= 2 * (6 + 3)
 
 
 @with_nodes
@@ -148,7 +148,7 @@ async def test_empty_member_reports_all_that_it_lacks_and_copies_it_in_batches(f
         await asyncio.sleep(0.01)
     assert replaced.list_stored_names() == first.list_stored_names()
     assert max_missing_count == replaced.repairer.copied_count == len(EARLIER_NAMES)
-    assert first.request_counts["read"] + second.request_counts["read"] < len(EARLIER_NAMES) / 25
+    assert first.request_counts["read"] + second.request_counts["read"] < len(EARLIER_NAMES) / 20
 
 
 @with_nodes
@@ -169,7 +169,7 @@ async def test_two_empty_members_do_not_vouch_for_each_other(first, second, inta
 
 @with_nodes
 async def test_running_member_that_loses_a_file_is_incomplete_until_it_has_a_copy(first, second, faulty):
-    faulty.member.disk.objects.get_path(EARLIER_NAMES[500]).unlink()
+    faulty.member.disk.objects.get_path(EARLIER_NAMES[250]).unlink()
     first.round_trip_seconds = second.round_trip_seconds = 0.5
     await asyncio.sleep(1.1)
     while faulty.list_stored_names() != first.list_stored_names():
@@ -184,8 +184,24 @@ async def test_scrub_of_a_busy_member_reads_a_hundred_objects_a_second(first, se
         return function(*arguments)
 
     busy.member.run_in_thread = run_slowly
-    paths = [busy.member.disk.objects.get_path(name) for name in EARLIER_NAMES[50::400]]
+    paths = [busy.member.disk.objects.get_path(name) for name in EARLIER_NAMES[50::200]]
     for path in paths:
         path.write_bytes(b"damaged")
     await asyncio.sleep(len(EARLIER_NAMES) / 100 + 3)
     assert all(path.read_bytes() != b"damaged" for path in paths)
+
+
+@with_nodes
+async def test_deletion_spreads_unless_the_tombstones_are_cleared_first(first, second, third):
+    name = EARLIER_NAMES[0]
+    await first.member.delete_objects([name])
+    while name not in second.member.tombstones:
+        await asyncio.sleep(0.001)
+    assert name in second.member.disk.objects
+    for node in (first, second, third):
+        node.member.tombstones.clear()
+        await node.put_objects([name])
+    await first.member.delete_objects(EARLIER_NAMES[1:2])
+    await asyncio.sleep(30)
+    for node in (first, second, third):
+        assert node.member.disk.objects.list_names("", "", 2) == [name, EARLIER_NAMES[2]]

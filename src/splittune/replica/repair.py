@@ -173,6 +173,7 @@ class Repairer:
         if (surplus_names := sorted(set(own_names).difference(peer_names))) and (
             deleted_names := await peer.select_deleted_names(surplus_names)
         ):
+            self._member.tombstones.update(dict.fromkeys(deleted_names))
             self._deleted_names.update(deleted_names)
         return last_name
 
@@ -180,7 +181,9 @@ class Repairer:
         """Freeing many large files takes seconds, during which the peers' additions must be followed."""
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            names, self._deleted_names = sorted(self._deleted_names), set()
+            # After `clear_tombstones`, a name may be written again.
+            names = sorted(name for name in self._deleted_names if name in self._member.tombstones)
+            self._deleted_names.clear()
             if names:
                 with contextlib.suppress(OSError):
                     await self._member.delete_objects(names)
