@@ -205,3 +205,16 @@ async def test_deletion_spreads_unless_the_tombstones_are_cleared_first(first, s
     await asyncio.sleep(30)
     for node in (first, second, third):
         assert node.member.disk.objects.list_names("", "", 2) == [name, EARLIER_NAMES[2]]
+
+
+@with_nodes
+async def test_backlog_of_a_member_whose_disk_hangs_stays_bounded(first, second, stalled):
+    with mock.patch.object(repair, "MAX_BACKLOG_GROWTH_COUNT", 10):
+        stalled.start()
+        stalled.member.run_in_thread = lambda *_: asyncio.Future()
+        for index in range(30):
+            await first.put_objects([f"b/blobs/{index}"])
+            await asyncio.sleep(0.3)
+            assert stalled.repairer.count_missing_objects() <= 12
+            await first.member.delete_objects([f"b/blobs/{index}"])
+    assert stalled.repairer.count_missing_objects() > 0

@@ -31,6 +31,8 @@ COPY_DELAY_SECONDS = 0.2
 PAGE_INTERVAL_SECONDS = 2.0
 """The comparison of all names continues at this pace, to find deletions and copies that were damaged."""
 RETRY_INTERVAL_SECONDS = 1.0
+MAX_BACKLOG_GROWTH_COUNT = 100_000
+"""While the own disk hangs, the additions accumulate. A new comparison omits those that are deleted."""
 BATCH_NAME_COUNT = 64
 BATCH_COUNT = 4
 """Copied from each peer at the same time."""
@@ -137,13 +139,14 @@ class Repairer:
                 self._discard_comparison(peer)
 
     async def _follow_peer(self, peer: ReplicaClient, comparison: _Comparison) -> None:
-        """Return once the peer no longer knows its additions since the previous request."""
+        """Return once all names must be compared again."""
         cursor = (await peer.list_added_names("")).cursor
         start_after = await self._compare_page(peer, comparison, "")
         while start_after:
             start_after = await self._compare_page(peer, comparison, start_after)
         page_time = time.monotonic()
-        while True:
+        max_missing_count = len(comparison.missing_objects) + MAX_BACKLOG_GROWTH_COUNT
+        while len(comparison.missing_objects) <= max_missing_count:
             start_time = time.monotonic()
             added = await peer.list_added_names(cursor)
             if added.names is None:
