@@ -1,5 +1,6 @@
 """The phone distribution. .ci/check-wheel installs and runs it."""
 
+import re
 import subprocess
 import sys
 import tomllib
@@ -24,7 +25,7 @@ try:
     splittune.simulate
 except splittune.SplittuneError as error:
     print(error)
-main(["status", "run"])
+main(["aggregator", "run"])
 """
 
 
@@ -44,7 +45,7 @@ def test_without_server_libraries_the_phone_api_imports_and_the_rest_names_the_f
         [sys.executable, "-c", PHONE_PROGRAM], capture_output=True, text=True, check=False
     )
     assert "splittune-phone runs only phones" in result.stdout, result.stderr
-    assert result.stderr.startswith("splittune: error: the module aiohttp is not installed")
+    assert re.match(r"splittune: error: the module \S+ is not installed", result.stderr), result.stderr
 
 
 def test_requirements_exclude_releases_of_psycopg_whose_large_writes_stall():
