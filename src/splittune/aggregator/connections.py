@@ -73,10 +73,11 @@ class CommitConnection(NodeConnection):
         return names
 
     def _share_sums(self, sums: dict[str, bytes]) -> None:
-        """They precede the commit on its connection."""
+        """They precede the commit on its connection. If they are lost, the leader reads the store."""
         if local_leader := self._find_local_leader():
             local_leader.connection.cache_sums(sums)
-        elif small_sums := {name: blob for name, blob in sums.items() if len(blob) <= MAX_SENT_SUM_BYTES}:
-            suppress_exception_log(
-                asyncio.create_task(self._leader.call_method(aggregation.CACHE_SUMS, small_sums))
-            )
+            return
+        small_sums = {name: blob for name, blob in sums.items() if len(blob) <= MAX_SENT_SUM_BYTES}
+        if small_sums and (contact := self._leader.leader):
+            request = self._leader.transport.call_method(contact, aggregation.CACHE_SUMS, small_sums)
+            suppress_exception_log(asyncio.create_task(request))
