@@ -39,6 +39,14 @@ def test_factors_reproduce_the_rows_with_few_axes(row_count, rank, mean_scale):
     np.testing.assert_allclose(coefficients @ basis, rows, atol=1e-5 * abs(rows).max())
 
 
+def test_wide_rows_may_have_a_higher_rank():
+    generator = np.random.default_rng(0)
+    coefficients, basis = (
+        generator.standard_normal(shape, np.float32) for shape in ((500, 130), (130, 2048))
+    )
+    assert len(factor_rows(coefficients @ basis).basis) == 130
+
+
 def test_other_rows_have_no_factors():
     short_row, not_finite = draw_rows(300, 10), draw_rows(300, 10)
     short_row[7] = 1e-9 * np.random.default_rng(0).standard_normal(HIDDEN_SIZE)

@@ -11,6 +11,8 @@ import numpy as np
 _MIN_PROBE_COUNT = 40
 _MAX_PROBE_COUNT = 96
 """The rank must be below the number of probes, which is at most half of either side of the rows."""
+_COLUMNS_PER_PROBE = 12
+"""Wide rows get more probes. Those of pythia-1b have a rank of about 80."""
 _MAX_ROW_ERROR = 4e-6
 """Relative to the row's norm. The float32 product that decoded the rows has a tenth of this error."""
 
@@ -25,7 +27,7 @@ class RowFactors(NamedTuple):
 @np.errstate(all="ignore")
 def factor_rows(rows: np.ndarray) -> RowFactors | None:
     """Return None unless every row equals its projection on a few axes, apart from float32 rounding."""
-    probe_count = min(min(rows.shape) // 2, _MAX_PROBE_COUNT)
+    probe_count = min(min(rows.shape) // 2, max(_MAX_PROBE_COUNT, rows.shape[1] // _COLUMNS_PER_PROBE))
     if probe_count < _MIN_PROBE_COUNT or not np.isfinite(rows).all():
         return None
     exact_rows = rows.astype(np.float64)
