@@ -342,6 +342,18 @@ def test_small_phone_is_delayed_behind_large_phones_until_their_capacity_goes_un
     assert driver.request_step("small", now=50.0, remaining=1000)
 
 
+@pytest.mark.parametrize(("phone_count", "is_paced"), [(4, True), (20, False)])
+def test_idle_shard_paces_no_phone_unless_the_largest_would_finish_alone(phone_count, is_paced):
+    driver = QueueDriver(1000)
+    for index in range(phone_count):
+        driver.request_step(index, remaining=300_000)
+        driver.release_step(index, 1.0, Outcome.COMPLETED)
+    for now in (1.0, 11.0):
+        driver.poll_slots(now)
+    assert driver.request_step("small", now=11.0, remaining=2000)
+    assert (driver.slots["small"].next_step_delay_seconds is not None) == is_paced
+
+
 def test_wrong_report_of_a_huge_plan_delays_no_other_phone():
     driver = QueueDriver(10_000)
     driver.request_step("faulty", remaining=2**31)

@@ -33,8 +33,12 @@ INITIAL_MAX_HINT_SECONDS = 8.0
 MAX_HINT_SECONDS = 6 * 3600.0
 
 IDLE_TIME_CONSTANT_SECONDS = 2.0
-MAX_IDLE_FRACTION = 0.7
+MAX_IDLE_FRACTION = 0.6
 """Above it, the sleeping phones' hints were too long, and no phone is paced (journal/fleet-scheduling.md)."""
+MIN_UNPACED_STEP_COUNT = 10
+"""The steps in flight that an idle shard is assumed to reach without pacing."""
+PIPELINED_STEP_COUNT = 2
+"""The steps that one phone is assumed to keep in flight."""
 
 RANK_TIMEOUT_SECONDS = 2.0
 PHONE_TIMEOUT_SECONDS = 60.0
@@ -347,12 +351,12 @@ class AdmissionQueue:
         return 1 / rate.estimate_tokens_per_second(token_count), keyframe_seconds / step_token_count
 
     def _is_underused(self) -> bool:
-        """Beside a large phone, faster steps of the others would only leave it alone for longer."""
+        """False if the largest phone could not keep its share of the steps, and so would finish alone."""
         if self._idle_fraction <= MAX_IDLE_FRACTION or self._wait_deadlines:
             return False
         capacity_seconds, keyframe_seconds = self._estimate_token_seconds()
-        has_large_phone = self._order.compute_largest_fraction() > LARGE_PHONE_FRACTION
-        return keyframe_seconds < capacity_seconds and not has_large_phone
+        step_count = max(len(self._admitted), MIN_UNPACED_STEP_COUNT) * self._order.compute_largest_fraction()
+        return keyframe_seconds < capacity_seconds and step_count <= PIPELINED_STEP_COUNT
 
     @property
     def _early_seconds(self) -> float:
