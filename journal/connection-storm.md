@@ -76,3 +76,5 @@ because its followers may refuse for good.
 | --- | --- |
 | One multiplexed WebSocket for each shard | It needs its own liveness rule in place of each request's timeout, under every fault test. Batches give the same bound on connections. |
 | A deposed leader keeps its state | That state has uncommitted records. It reloads 1,000,000 phones instead, and its shards use other aggregators meanwhile. |
+
+The multiplexed connection was [built later](multiplexed-requests.md). It replaced the batches, the relay and the rules that kept probes alive.

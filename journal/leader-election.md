@@ -125,3 +125,5 @@ connection that it accepted had been abandoned, and each abandoned one came back
 | A trial restore | The copy's leader inherited the original's leases, and `join` sent phones to those shards. | A shard routes to an inherited lease only if it knew that shard before. |
 | Bytes counted at the shards | 4% of the downlink was missing. The ledger ignores phones that it does not know, and a first `join` can be refused. | Those bytes count with the connection's next request. |
 | Recurring stalls in a cool-down | I had reset the idle timeouts in an outage, so a run with a stall every few seconds never ended. | They stand still instead. |
+
+[Later fixes](bugs/failover-gaps.md) use heartbeats on the connections, which do tell a paused leader from an overloaded one, and cover a follower that starts during a partition.

@@ -171,7 +171,7 @@ A leader that loses the log, or whose operation fails halfway, drops its state a
 1. A shard submits its waiting updates to an aggregator: their keys, and one sum for each stream.
 2. The aggregator adds all waiting submissions, stores each stream's sum as a blob, and sends the leader the keys and the blobs' names.
 3. The leader saves all those updates or none, because a sum cannot be taken apart. Only then do the shards get receipts. A submission with a duplicate
-   or refused update returns to its shard, which sums the rest again. The aggregator stores a new sum of the other submissions.
+   or refused update returns to its shard, which sums the rest again. The aggregator stores a new sum of the other submissions, unless it knew of the duplicate, and so kept it apart.
 4. A round stores its version as a blob. One record then claims the round's groups and extends the hash chain, if its parent is still the latest.
 
 In a cool-down, the first step that would exceed its tokens ends it. A private run starts draining one round before its limit on rounds.
@@ -215,17 +215,17 @@ The reasons are in [leader-election.md](leader-election.md), [commit-pipeline.md
 
 | Request | Goes to | Its vectors |
 | --- | --- | --- |
-| A shard's submission | Any aggregator. One is in use for each four shards, the leader first. In a *large fleet*, with three aggregators or more and over four shards for each, the leader gets none, and for 5 s after an election the shards keep the followers that they knew. | It adds all waiting submissions, stores one sum for each run and stream, and sends the leader only the keys. |
+| A shard's submission | Any aggregator. One is in use for each 4 to 32 shards, by the size of a sum, the leader first. With three aggregators or more and over 12 shards, the leader gets none, and for 5 s after an election the shards keep the followers that they knew. | It adds all waiting submissions, stores one sum for each run and stream, and sends the leader the keys, and any sum of up to 64 KiB. |
 | The next version of a stream | The same one, as a long poll | A follower fetches them from the leader once. A shard that computes in bfloat16 gets 16 bits. |
-| A lease renewal, or an operation of the ledger | The leader. Above 12 shards, operations go in batches through the shard's aggregator, and each batch commits once. Slow batches shrink, and take the newest calls first. | Only those of evaluation candidates |
+| A lease renewal, or an operation of the ledger | The leader, with at most 32 operations in progress from each shard. It applies them in batches of 32, between its other work. | Only those of evaluation candidates |
 
-Slow commits overlap: up to three on a shard and six on an aggregator, at least 50 ms apart.
-A shard repeats a submission at a second aggregator when the first fails, or takes four times the mean latency, which doubles with each such repeat in succession. It repeats any other request at the
+Slow commits overlap: up to twelve on a shard and six on an aggregator, at least 50 ms apart if their sums are large. An aggregator waits 25 ms between commits for each other one that commits.
+A shard repeats a submission at a second aggregator when the first fails, sends no heartbeat for 0.5 s, or takes four times the mean latency and 1 s, which doubles with each such repeat in succession. It repeats any other request at the
 next leader. It refuses the phone with `store_unavailable` after `store.timeout_seconds`.
 
 ### The election
 
-A follower renews its own lease at the leader every 0.25 s, and reads the log every 0.1 s. It claims the log once the leader has **neither answered
+A follower renews its own lease at the leader every 0.25 s, and gets the log's new entries with the reply. Without one, it reads the store every 0.1 s. It claims the log once the leader has **neither answered
 it nor extended the log** for a while.
 
 | The leader | Claim after |
@@ -233,16 +233,17 @@ it nor extended the log** for a while.
 | Is silent: paused, cut off, or without its store | 2 to 2.5 s |
 | Answers, but no shard reaches it, while a shard probes this follower | [2.4 to 3.1 s](leader-election.md#a-leader-that-no-shard-reaches) |
 | Has exited, so that its port refuses connections; or there is none | 0.5 to 0.6 s |
-| Has made no progress with a round for 10 s, or for four times its longest such stall | It resigns, and is then silent. |
+| Has lost all leases before it could tell a shard of this follower | They have expired |
+| Has made no progress with a round for 10 s, or four times as long after each such resignation | It resigns, and is then silent. |
 
 - A follower's own pause, or a slow read of the store, counts as at most 0.5 s. So a loaded machine or a newcomer deposes no leader.
-- Claims that fence each other before any commits, or terms of under 10 s from the third in succession, double the timeout for silence, up to three times.
+- Claims that fence each other before any commits double the timeout for silence, up to three times. So do terms of under 10 s from the third in succession, but only while the leader sends heartbeats.
 - A claim fences the previous leader in the log. So a wrong decision, or any clock, costs only time.
 
 ### Finding the leader
 
 A claim publishes the aggregator's URL, the digest of its self-signed certificate and a token. A client pins that digest, and authenticates with an HMAC of the
-token under the key in `server.json`. Messages are MessagePack with fixed types (`protocol/aggregation.py`), over HTTPS.
+token under the key in `server.json`. Messages are MessagePack with fixed types (`protocol/aggregation.py`), in [frames on lasting TLS connections](multiplexed-requests.md).
 
 A follower holds a shard's probe for 1 s, and answers it at once if it is elected. A shard reads the store only to find the leader: at its start, and while none of the aggregators that it knows leads. Before it uses an address from the
 store, it has that aggregator write a random blob, and reads it back. So the servers of a restored copy never use the original's.
@@ -267,7 +268,7 @@ With more than 32 shards, a reply lists those that have changed, and the loads o
 
 1. Each shard with work gets one whole step. The rest follows the shards' remaining tokens for each worker, and a tenth of it is divided equally.
 2. If the limit does not hold one step for each, they take turns of at least 0.5 s, in proportion to those same fractions.
-3. A share rises only into what the others have reported as released. A new leader raises none until every shard in the log has reported, or lost its lease.
+3. A share rises only into what the others have reported as released. A new leader raises none until every shard in the log has reported, or lost its lease, which is then 1 s shorter.
 
 ### The end of a run
 

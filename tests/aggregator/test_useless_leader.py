@@ -123,7 +123,7 @@ async def wait_forever(*arguments):
     await asyncio.Event().wait()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new leader restarts a dead shard's lease")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut-off shard admits steps for 4 s")
 def test_new_leader_grants_shares_within_three_seconds_although_a_shard_died_with_its_predecessor():
     fleet = Fleet(lease_seconds=5, now=0)
     for shard_id in ("a", "dead"):
