@@ -1,6 +1,7 @@
 """Shards' buffers on shared stores that hang, fail and refuse."""
 
 import asyncio
+import random
 from unittest import mock
 
 import pytest
@@ -9,7 +10,7 @@ from splittune.codec.interface import Reference
 from splittune.errors import StoreUnavailableError
 from splittune.objects.cache import apply_changes_separately
 from splittune.references.chain import extend_reference
-from splittune.references.names import ReferenceOwner
+from splittune.references.names import ReferenceOwner, build_reference_name
 from splittune.shard import reference_client, reference_writer
 from splittune.shard.reference_buffer import ReferenceBuffer
 
@@ -233,6 +234,45 @@ def test_upload_that_a_full_store_refuses_goes_to_another_or_is_discarded(has_sp
         assert metrics["reference_refused_writes_total"] == (not has_space)
 
     asyncio.run(fill_store())
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_overlapping_batches_leave_exactly_the_last_change_of_each_name(monkeypatch, seed):
+    monkeypatch.setattr(reference_writer, "BATCH_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(reference_writer, "MAX_BATCH_UPLOAD_COUNT", 3)
+    generator = random.Random(seed)
+
+    async def yield_randomly():
+        for _ in range(generator.choice([0, 1, 30])):
+            await asyncio.sleep(0)
+
+    async def change_references():
+        stores, expected = [MemoryCache() for _ in range(3)], {}
+        for store in stores:
+            store.wait_for_disk = yield_randomly
+        buffer = open_buffer(*stores)
+        for index in range(2000):
+            phone_id, batch_id = (
+                (index // 20 + generator.randrange(3)).to_bytes(16),
+                generator.choice([b"a", b"b"]),
+            )
+            owner, action = ReferenceOwner(phone_id, RUN_ID, batch_id), generator.random()
+            if action < 0.6:
+                expected[owner] = index.to_bytes(2)
+                buffer.store_content(owner, expected[owner])
+            elif action < 0.9:
+                expected.pop(owner, None)
+                buffer.delete_batches(phone_id, RUN_ID, [batch_id])
+            else:
+                expected = {key: content for key, content in expected.items() if key.phone_id != phone_id}
+                buffer.delete_phone(phone_id)
+            await yield_randomly()
+        await buffer.close(600)
+        assert sorted(item for store in stores for item in store.objects.items()) == sorted(
+            (build_reference_name(b"log", owner), content) for owner, content in expected.items()
+        )
+
+    asyncio.run(change_references())
 
 
 def test_hung_store_bounds_memory_and_calls_and_delays_only_one_read(monkeypatch):
