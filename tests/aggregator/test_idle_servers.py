@@ -4,6 +4,7 @@ import asyncio
 
 from splittune.aggregator import following, leadership
 from splittune.aggregator.leadership import Leadership
+from splittune.errors import StoreUnavailableError
 from splittune.ledger.client import Ledger
 from splittune.ledger.node import LedgerNode
 from splittune.ledger.records import RunState
@@ -30,10 +31,28 @@ def test_follower_gets_the_log_from_the_leader(tmp_path, monkeypatch):
     run_with_servers(create_access(tmp_path), scenario, 0)
 
 
+def test_follower_without_the_store_fails_its_health_check_and_leaves_the_fleet(tmp_path, monkeypatch):
+    monkeypatch.setattr(following, "MAX_ENTRY_AGE_SECONDS", 3600)
+
+    async def fail_listing(*_, **__):
+        raise StoreUnavailableError("no route to host")
+
+    async def scenario(servers):
+        await start_leader_and_follower(servers)
+        (follower,) = set(servers.tasks) - {leader := servers.get_leader()}
+        await wait_for_condition(lambda: follower._following._entry_time > 0)
+        follower._stores.gather_results = fail_listing
+        await wait_for_condition(lambda: len(leader.leadership.fleet.list_aggregators()) == 1)
+        assert not follower.has_store_contact()
+
+    run_with_servers(create_access(tmp_path, lease_seconds=5), scenario, 0)
+
+
 def test_idle_servers_cause_no_request_to_the_store(tmp_path, monkeypatch):
     """The log's own checks remain. A slow machine must not make them, or the renewals, look outdated."""
     monkeypatch.setattr(leadership, "MAX_CONFIRMATION_AGE_SECONDS", 3600)
     monkeypatch.setattr(following, "MAX_ENTRY_AGE_SECONDS", 3600)
+    monkeypatch.setattr(following, "STORE_CHECK_SECONDS", 3600)
     monkeypatch.setattr("splittune.rpc.leader.SLOW_REPLY_SECONDS", 3600)
     catch_up, commit, answer_request = LedgerNode.catch_up, LedgerNode._commit, Leadership.answer_request
     requests, paths = [], []

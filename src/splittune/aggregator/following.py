@@ -21,6 +21,8 @@ POLL_SECONDS = 0.1
 RENEWAL_SECONDS = 0.25
 MAX_ENTRY_AGE_SECONDS = 0.4
 """Renewals bring the log's entries. After this time without one, the follower reads the store."""
+STORE_CHECK_SECONDS = 4.0
+"""It also does so this often. A follower without the store must stop renewing, so that no shard uses it."""
 
 
 class Following:
@@ -60,11 +62,15 @@ class Following:
         self._watermark.record_position(position)
 
     async def _follow_log(self, node: LedgerNode, own_address: str) -> None:
+        read_time = time.monotonic()
         while not self._detector.should_claim(node.follower.tip, own_address, time.monotonic()):
             start_time = asyncio.get_running_loop().time()
             await asyncio.sleep(POLL_SECONDS)
-            if time.monotonic() > self._entry_time + MAX_ENTRY_AGE_SECONDS:
+            if time.monotonic() > min(
+                self._entry_time + MAX_ENTRY_AGE_SECONDS, read_time + STORE_CHECK_SECONDS
+            ):
                 await node.catch_up()
+                read_time = time.monotonic()
             address, transport = node.follower.tip.address, self._leader.transport
             if address and transport.get_receive_time(aggregation.decode_address(address)) >= start_time:
                 self._detector.record_heartbeat()
