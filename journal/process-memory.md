@@ -38,7 +38,7 @@ stay, since without them every block and every tile of the head would compile it
 ## One trimming policy
 
 A lone phone used to trim after each computation once its resident set exceeded 1.1 GB. A fleet's phone trimmed after each computation,
-or after each step if it had several threads. Now every phone trims when no step is in flight, or when it has grown by 64 MiB since it last did.
+or after each step if it had several threads. Now every phone trims when no step is in flight ([later](phone-step-cost.md) only after 16 MiB of growth), or when it has grown by 64 MiB since it last did.
 A pythia-1b phone then peaked at 1.32 GB, against 1.31 GB before (one run, before the changes in [phone-memory.md](phone-memory.md)).
 
 ## Cost

@@ -4,6 +4,8 @@ import sys
 
 import pytest
 
+from splittune.phone import memory
+
 SCRIPT = """
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -51,3 +53,14 @@ print(*(name for name, module in sys.modules.items() if module is not None))
     modules = set(subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True).split())
     assert "numba.np.arraymath" in modules
     assert not modules & {"scipy", "cffi"}
+
+
+def test_idle_phone_trims_only_a_heap_that_has_grown(monkeypatch):
+    resident_bytes = 0
+    monkeypatch.setattr(memory, "measure_resident_bytes", lambda: resident_bytes)
+    trimmer = memory.HeapTrimmer()
+    for resident_bytes in (memory.MAX_IDLE_GROWTH_BYTES, memory.MAX_IDLE_GROWTH_BYTES + 1):
+        trimmer.limit_growth()
+        assert trimmer.exceeds_idle_growth == (resident_bytes > memory.MAX_IDLE_GROWTH_BYTES)
+    trimmer.trim_heap()
+    assert not trimmer.exceeds_idle_growth
