@@ -7,4 +7,4 @@
 **Fix.** The download races the shards' TCP handshakes, and the `join` starts with a shard that the link has reached. A shorter first timeout was rejected, since it would pass over the only live shard on a slow link.
 [More](../phone-step-cost.md#silent-addresses).
 
-**Test.** `test_new_phone_sends_no_request_to_a_silent_shard`, which fails at f48a332c.
+**Test.** `test_new_phone_passes_over_a_silent_shard`, which fails at f48a332c.

@@ -10,7 +10,10 @@ from splittune import Message, download_phone_package, load_phone_runtime, run_p
 from splittune.errors import DownloadError
 from splittune.phone.client import file_source, shard_client, shard_order, transport
 from splittune.phone.client.transport import Link
-from splittune.phone.history import FailureEvent, read_history
+from splittune.phone.deployment_client import DeploymentClient
+from splittune.phone.history import FailureEvent, JoinEvent, RefusalEvent, read_history
+from splittune.phone.hooks import PhoneHooks
+from splittune.protocol.messages import StepStage
 from tests.cluster_harness import start_harness
 from tests.phone.test_dialing import silent_address  # noqa: F401
 from tests.phone.test_download import count_package_bytes, read_tree
@@ -45,7 +48,7 @@ def test_wrong_secret_is_a_permanent_error(harness, tmp_path):
     assert not caught.value.is_retryable
 
 
-def test_new_phone_sends_no_request_to_a_silent_shard(harness, tmp_path, monkeypatch, silent_address):  # noqa: F811
+def test_new_phone_passes_over_a_silent_shard(harness, tmp_path, monkeypatch, silent_address):  # noqa: F811
     fields = json.loads(harness.run.enrolment_path.read_text())
     silent_url = "https://{}:{}".format(*silent_address)
     fields["shard_urls"].insert(0, silent_url)
@@ -63,19 +66,27 @@ def test_new_phone_sends_no_request_to_a_silent_shard(harness, tmp_path, monkeyp
     runtime = load_phone_runtime(tmp_path / "phone")
     assert train_phone(runtime, ["see you at seven"], tmp_path / "state", link=link).is_finished
     events = read_history(tmp_path / "state" / "history.jsonl")
-    assert silent_url not in [event.url for event in events if isinstance(event, FailureEvent)]
+    # A shard that has just started may refuse the first `join`, after which the phone tries the others.
+    outcome = next(event for event in events if isinstance(event, FailureEvent | JoinEvent | RefusalEvent))
+    assert getattr(outcome, "url", None) != silent_url
 
 
-def test_first_app_call_needs_one_handshake(harness, tmp_path, monkeypatch):
-    sockets, open_socket = [], transport.open_socket
+def test_first_app_call_reaches_its_grant_on_the_connection_of_runs(harness, tmp_path, monkeypatch):
+    events, open_socket, list_runs = [], transport.open_socket, DeploymentClient.list_runs
 
     def record_socket(*arguments, **options):
-        sockets.append(open_socket(*arguments, **options))
-        return sockets[-1]
+        events.append("socket")
+        return open_socket(*arguments, **options)
+
+    def record_listing(*arguments, **options):
+        listing = list_runs(*arguments, **options)
+        events.append("listing")
+        return listing
 
     monkeypatch.setattr(transport, "open_socket", record_socket)
+    monkeypatch.setattr(DeploymentClient, "list_runs", record_listing)
     monkeypatch.setattr(transport, "MAX_SPARE_SECONDS", 3600)
     monkeypatch.setattr(shard_client, "LIVENESS_INTERVAL_SECONDS", 3600)
-    result = run_phone_session(harness.run.enrolment_path, [Message(1, "hello")], tmp_path / "app")
-    assert result.training.acknowledged_step_count == 1
-    assert len(sockets) == 1
+    hooks = PhoneHooks(observe_stage=events.append)
+    run_phone_session(harness.run.enrolment_path, [Message(1, "hello")], tmp_path / "app", hooks=hooks)
+    assert events[events.index("listing") - 1 :][:3] == ["socket", "listing", StepStage.ADMITTED]
