@@ -1,6 +1,7 @@
-"""Stand-in phones that arrive at random times, and speak the real protocol over new TLS connections.
+"""Stand-in phones that arrive at random times, and speak the real protocol over a new TLS connection.
 
-A check-in is `runs`, `join` and `admit`, as in `run_phone_session`. It ends with the first grant or hint.
+A check-in is `runs`, `join` and `admit`, as in `run_phone_session`, on one connection unless the phone is
+referred to another shard. It ends with the first grant or hint.
 A returning phone has a new plan, holds old versions, and prefers a shard that no longer exists. A stand-in
 obeys its hints, and trains real steps on one fixed batch. It sends no phone update, and keeps no reference.
 """
@@ -116,11 +117,12 @@ class StandInFleet:
         try:
             while step_index * token_count < PLANNED_TOKEN_COUNT:
                 try:
+                    asked_url = ""
                     if "runs_seconds" not in row:
-                        await self._list_runs(connection, join)
+                        asked_url = await self._list_runs(connection, join)
                         row["runs_seconds"] = time.time() - arrival_time
                     if not url:
-                        url, join, step_index = await self._join_run(connection, join)
+                        url, join, step_index = await self._join_run(connection, join, asked_url)
                         row.setdefault("join_seconds", time.time() - arrival_time)
                     request = self._build_admission(join, step_index, is_displaced)
                     reply = await connection.send_request(url, "admit", request, AdmitReply)
@@ -169,17 +171,17 @@ class StandInFleet:
         phone_id = derive_phone_id(derive_enrolment_key(phone_index))
         return join, Connection(self._runtime, self._keyring.signer.issue_credential(phone_id))
 
-    async def _list_runs(self, connection: Connection, join: messages.JoinRequest) -> None:
+    async def _list_runs(self, connection: Connection, join: messages.JoinRequest) -> str:
         url = random.choice(self._runtime.bundle.shard_urls)
         held_runs = {} if join.enrolment_key else {self._runtime.bundle.run_id: True}
         await connection.send_request(url, "runs", RunsRequest(join.enrolment_key, held_runs), RunsReply)
-        connection.close()
+        return url
 
     async def _join_run(
-        self, connection: Connection, join: messages.JoinRequest
+        self, connection: Connection, join: messages.JoinRequest, asked_url: str
     ) -> tuple[str, messages.JoinRequest, int]:
         """Return the phone's shard, its next `join`, and its next step index."""
-        url = random.choice(self._runtime.bundle.shard_urls)
+        url = asked_url or random.choice(self._runtime.bundle.shard_urls)
         reply = await connection.send_request(url, "join", join, JoinReply)
         if reply.enrolment:
             connection.token = reply.enrolment.credential
