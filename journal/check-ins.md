@@ -1,7 +1,7 @@
 # A burst of check-ins
 
 The target is 50,000 check-ins in a minute beside 10,000 training phones. A check-in is `runs`, `join` and the first `admit`, and ends with a grant or a hint.
-[three-zones.md](three-zones.md#the-second-run) has two runs at full size, which answered 21% and 93% within 2 s.
+[three-zones.md](three-zones.md#the-second-run) has two runs at full size, which answered 21% and 93% within 2 s. [fleet-scheduling.md](fleet-scheduling.md) has the later changes to the hints and to a check-in's cost.
 
 ## Every phone entered the queue
 
