@@ -22,7 +22,7 @@ from splittune.objects.replica_protocol import (
     create_tls_context,
     derive_password,
 )
-from splittune.processes import raise_open_file_limit
+from splittune.processes import configure_allocator, raise_open_file_limit, release_free_memory
 from splittune.replica.api import MemberApi
 from splittune.replica.cache_process import CacheProcess
 from splittune.replica.disk import MemberDisk
@@ -36,6 +36,7 @@ logger = logging.getLogger(__name__)
 
 URL_FILE_NAME = "url"
 PROBE_INTERVAL_SECONDS = 1.0
+PROBES_PER_MEMORY_RELEASE = 60
 STALL_SECONDS = 10.0
 """A member whose disk completes no write for this long reports it."""
 ACTIVE_LOG_SECONDS = 3.0
@@ -48,6 +49,7 @@ def run_member(
 ) -> None:
     """Serve until SIGTERM or SIGINT. Before that, `export_old_data` converts what an earlier release left."""
     raise_open_file_limit()
+    configure_allocator()
     sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
     with lock_directory(settings.directory):
         disk = MemberDisk(settings.directory, derive_password(settings.secret))
@@ -112,8 +114,10 @@ class _MemberProcess:
 
     async def _probe_forever(self) -> None:
         while True:
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
-            await self._member.run_in_thread(self._probe_disk)
+            for _ in range(PROBES_PER_MEMORY_RELEASE):
+                await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+                await self._member.run_in_thread(self._probe_disk)
+            release_free_memory()
 
     async def _report_forever(self) -> None:
         while True:
