@@ -6,10 +6,12 @@
 - **Cause:** health counted only the page of names that was being compared, and new entries are on the last one. The comparison paused for up to 5 s after each page, and the scrub after each 100 files. Both
   derived their pauses from wall time, so load lengthened them. A status also stayed valid through a pause of the process.
 - **Fix:** a member compares all names once, without a pause, and then asks each peer five times a second for its additions. Each reply is a *checkpoint*: a time and each log's highest entry. A member is
-  healthy until 2 s after the last checkpoint whose objects it has, and `store status` prints that entry. One peer suffices only if that peer has been complete since its start, so two empty members do
-  not vouch for each other. Copies go in batches of 64. The scrub pauses for at most 0.5 s after 100 small files.
+  healthy until 2 s after the last checkpoint whose objects it has, and `store status` prints that entry. One peer suffices only if neither may have lost an object that the other
+  lacks: after a start, the peer needs a checkpoint from after that start. Copies go in batches of 64. The scrub pauses for at most 0.5 s after 100 small files.
 - **Rejected:** a limit on the number of missing objects. At 300 objects a second, one slow fsync exceeds 64, and an idle store could lack 63 for ever.
-- **Cost:** two members that start while the third is down answer 503 until it returns, as their commits wait for it too.
+- **Cost:** if a member starts while another is down, both running ones answer 503 until that returns, as commits wait for it too.
 - **Limit:** an object whose copy is damaged on the only reachable peer does not count as missing.
 - **A fault of the first version,** found by reading it: deletions learnt from a peer were queued, so one could follow `clear_tombstones` and a new write of that name. The queue now skips a name without a tombstone.
+- **A second one,** found by a model as tester: any peer that had once been complete sufficed. So a member that had been cut off vouched for an empty one, and that for it, while 46 of 111 entries were only
+  on the stopped third. A reply now has the age of its sender's checkpoint.
 - **Tests:** `tests/replica/test_repair.py`, and the pause in `test_commands.py`.

@@ -61,8 +61,9 @@ class Node:
 
     async def list_added_names(self, cursor):
         await self._begin_request("additions")
-        self.is_complete()
-        return AddedNames(*self.member.disk.objects.list_added_names(cursor), self.repairer.was_complete)
+        return AddedNames(
+            *self.member.disk.objects.list_added_names(cursor), self.repairer.measure_lag_seconds()
+        )
 
     async def list_page(self, prefix, start_after):
         await self._begin_request("page")
@@ -165,6 +166,24 @@ async def test_two_empty_members_do_not_vouch_for_each_other(first, second, inta
     intact.is_reachable = False
     await asyncio.sleep(5)
     assert first.is_complete() and second.is_complete()
+
+
+@with_nodes
+async def test_lagging_member_does_not_vouch_for_one_that_has_lost_its_copy(holder, lagging, replaced):
+    holder.is_reachable = replaced.is_reachable = False
+    await asyncio.sleep(1)
+    for node in (holder, replaced):
+        await node.put_objects(["b/blobs/1"])
+    await asyncio.sleep(0.1)
+    shutil.rmtree(replaced.directory)
+    replaced.start()
+    replaced.is_reachable = True
+    await asyncio.sleep(5)
+    assert not lagging.is_complete() and not replaced.is_complete()
+    holder.is_reachable = True
+    await asyncio.sleep(3)
+    for node in (lagging, replaced):
+        assert node.is_complete() and "b/blobs/1" in node.member.disk.objects
 
 
 @with_nodes

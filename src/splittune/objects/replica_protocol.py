@@ -76,8 +76,8 @@ class AddedNames(msgspec.Struct, frozen=True):
     names: list[str] | None
     """None if the member does not know the request's cursor, as after a restart."""
     cursor: str
-    was_complete: bool
-    """Whether it has had every committed object at some time since its start, and has lost none since."""
+    lag_seconds: float
+    """It has every object that was committed this long ago. Infinite after a start or a loss, at first."""
 
 
 class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -22,11 +22,11 @@ _MIN_THREADED_CHECKSUM_BYTES = 2**17
 
 class MemberApi:
     def __init__(
-        self, member: Member, get_status: Callable[[], MemberStatus], was_complete: Callable[[], bool]
+        self, member: Member, get_status: Callable[[], MemberStatus], measure_lag_seconds: Callable[[], float]
     ) -> None:
         self._member = member
         self._get_status = get_status
-        self._was_complete = was_complete
+        self._measure_lag_seconds = measure_lag_seconds
         self._free_transfers = asyncio.Semaphore(MAX_BULK_TRANSFER_COUNT)
         self.write_times: dict[str, float] = {}
         """When a client last wrote to each log."""
@@ -92,7 +92,7 @@ class MemberApi:
 
     async def _list_added_names(self, call: Call) -> bytes:
         names, cursor = self._member.disk.objects.list_added_names(call.request.start_after)
-        return msgspec.msgpack.encode(AddedNames(names, cursor, self._was_complete()))
+        return msgspec.msgpack.encode(AddedNames(names, cursor, self._measure_lag_seconds()))
 
     async def _delete_objects(self, call: Call) -> None:
         async with self._free_transfers:

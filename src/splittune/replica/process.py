@@ -66,7 +66,7 @@ class _MemberProcess:
         self._member = Member(self._disk)
         self._peers = create_replica_clients(settings.peers, self._password, settings.peer_timeout_seconds)
         self._repairer = Repairer(self._member, self._peers)
-        self._api = MemberApi(self._member, self._update_status, lambda: self._repairer.was_complete)
+        self._api = MemberApi(self._member, self._update_status, self._repairer.measure_lag_seconds)
         self._scrubber = Scrubber(self._member, self._repairer)
         self._cache = CacheProcess(disk.directory, str(settings.address), self._password)
         self._disk_error = ""

@@ -44,6 +44,8 @@ class Checkpoint(NamedTuple):
     time: float = -math.inf
     entry_names: dict[str, str] = {}  # noqa: RUF012
     """The highest one of each log. The dictionary is never changed."""
+    is_sufficient: bool = False
+    """Whether each committed object was then on that peer or on this member, whatever either had lost."""
 
 
 class _MissingObject(NamedTuple):
@@ -59,7 +61,6 @@ class _Comparison:
     checkpoint: Checkpoint = dataclasses.field(default_factory=Checkpoint)
     entry_names: dict[str, str] = dataclasses.field(default_factory=dict)
     missing_objects: OrderedDict[str, _MissingObject] = dataclasses.field(default_factory=OrderedDict)
-    was_peer_complete: bool = False
     is_discarded: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
 
     def find_copied_checkpoint(self) -> Checkpoint:
@@ -74,8 +75,10 @@ class Repairer:
         self._deleted_names: set[str] = set()
         self.peer_errors = dict.fromkeys(peers, "not yet compared")
         """Why the latest comparison with a peer failed."""
-        self.was_complete = False
-        """Whether the member has had a checkpoint since its start, and has lost no file since."""
+        self._loss_time = time.monotonic()
+        """The member may lack any object that it has acknowledged before this time."""
+        self._complete_time = -math.inf
+        """Of its latest checkpoint since then."""
         self.lost_names: set[str] = set()
         """Damaged objects of which no peer has an intact copy either."""
         self.copied_count = 0
@@ -83,14 +86,19 @@ class Repairer:
     def find_checkpoint(self) -> Checkpoint:
         """Return the latest checkpoint before which this member has every committed object.
 
-        Such an object has reached two members. So one peer suffices, unless it may have lost the object.
+        Such an object has reached two members. So one peer suffices, unless either has lost objects since.
         """
-        checkpoints = [(item.find_copied_checkpoint(), item) for item in self._comparisons.values()]
-        candidates = [checkpoint for checkpoint, item in checkpoints if item.was_peer_complete]
-        candidates.append(min((checkpoint for checkpoint, _ in checkpoints), key=lambda item: item.time))
+        checkpoints = [comparison.find_copied_checkpoint() for comparison in self._comparisons.values()]
+        candidates = [checkpoint for checkpoint in checkpoints if checkpoint.is_sufficient]
+        candidates.append(min(checkpoints, key=lambda item: item.time))
         checkpoint = max(candidates, key=lambda item: item.time)
-        self.was_complete |= checkpoint.time > -math.inf
+        self._complete_time = max(self._complete_time, checkpoint.time)
         return checkpoint
+
+    def measure_lag_seconds(self) -> float:
+        """Return the age of the latest checkpoint, or infinity after a start or a loss without one."""
+        self.find_checkpoint()
+        return time.monotonic() - self._complete_time
 
     def count_missing_objects(self) -> int:
         return max(len(comparison.missing_objects) for comparison in self._comparisons.values())
@@ -105,7 +113,7 @@ class Repairer:
 
     def restart_comparisons(self) -> None:
         """Call it when the disk has lost files."""
-        self.was_complete = False
+        self._loss_time, self._complete_time = time.monotonic(), -math.inf
         for peer in self._comparisons:
             self._discard_comparison(peer)
 
@@ -152,8 +160,11 @@ class Repairer:
             if added.names is None:
                 return
             self._record_names(comparison, added.names)
-            comparison.checkpoint = Checkpoint(start_time, dict(comparison.entry_names))
-            cursor, comparison.was_peer_complete = added.cursor, added.was_complete
+            # Until this member has been complete, the peer must also have what this member may have lost.
+            min_time = self._loss_time if self._complete_time < self._loss_time else -math.inf
+            is_sufficient = start_time - added.lag_seconds > min_time
+            comparison.checkpoint = Checkpoint(start_time, dict(comparison.entry_names), is_sufficient)
+            cursor = added.cursor
             self.peer_errors.pop(peer, None)
             if start_time > page_time + PAGE_INTERVAL_SECONDS:
                 start_after = await self._compare_page(peer, comparison, start_after, is_repeated=True)
