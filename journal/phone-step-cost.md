@@ -24,6 +24,9 @@ Times are processor ms on a shared Intel Xeon. Its load changes them by up to a 
 
 Most of the gain is the codec's. The other parts fell from 59 to 37 ms, of which some is the machine's load: the model's code is the same in the last two columns.
 
+On the cluster, a step then took the phones' machines 51 to 82 ms at the peak (commit 644df249), and they were 43 to 69% busy. 90% of the first 5,000 phones had a receipt after 18 s, as at f48a332c.
+One machine lost 29% of its time to other tenants, delivered about 40 steps a second, and ended 300 s after the others. A fleet's parts are fixed, so no other machine could take its phones.
+
 ## Each change
 
 | Change | Before | After |

@@ -385,3 +385,19 @@ def test_wrong_bytes_of_one_server_do_not_exclude_the_other(tmp_path, server, ru
     result = download_phone_package(run.enrolment_path, tmp_path / "phone", timeout_seconds=30)
     assert read_tree(tmp_path / "phone") == read_tree(run.phone_path)
     assert result.downloaded_bytes < 2 * count_package_bytes(run)
+
+
+def test_download_on_a_daemon_thread_starts_only_daemon_threads(tmp_path, run):
+    flags = set()
+
+    def record_flags(*byte_counts):
+        flags.update(thread.daemon for thread in set(threading.enumerate()) - other_threads)
+
+    other_threads = set(threading.enumerate())
+    arguments = (run.enrolment_path, tmp_path / "phone")
+    caller = threading.Thread(
+        target=download_phone_package, args=arguments, kwargs={"on_progress": record_flags}, daemon=True
+    )
+    caller.start()
+    caller.join()
+    assert flags == {True}

@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import threading
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 from typing import Any, TypeVar
@@ -33,7 +34,8 @@ class Workers:
         self._is_closed = False
         self._jobs: set[concurrent.futures.Future[Any]] = set()
         self._compute_threads = ThreadPool(computation_count, "phone-compute", lambda: None)
-        self._request_threads = ThreadPool(0, "phone-request", lambda: None)
+        is_daemon = threading.current_thread().daemon
+        self._request_threads = ThreadPool(0, "phone-request", lambda: None, is_daemon=is_daemon)
         self._request_jobs: set[concurrent.futures.Future[Any]] = set()
 
     def run_computation(self, job: Callable[[], Result]) -> asyncio.Future[Result]:

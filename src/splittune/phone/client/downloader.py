@@ -5,6 +5,7 @@ import os
 import random
 import ssl
 import sys
+import threading
 import time
 from collections.abc import Callable
 from typing import BinaryIO, TypeVar
@@ -45,7 +46,9 @@ class Downloader:
         self._timeout_seconds = timeout_seconds
         self._contact_time = 0.0
         self._sources: list[FileSource] = []
-        self._thread = ThreadPool(0, "phone-download", lambda: None)
+        self._thread = ThreadPool(
+            0, "phone-download", lambda: None, is_daemon=threading.current_thread().daemon
+        )
         self._is_idle = True
 
     def create_source(self, url: str, ssl_context: ssl.SSLContext, secret: str = "") -> FileSource:
