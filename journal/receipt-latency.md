@@ -30,9 +30,9 @@ Each row adds to the one above. They are single runs at 600 steps a second witho
 - **Small commits overlap sooner.** The 50 ms between them now shrink with the sums' size.
 - **The leader gets small sums with their commit,** instead of reading each from the store.
 - **A full round wakes its thread,** which polled up to 200 times a second.
-- **Followers get the log in their renewals.** Each listed all members ten times a second, and read every entry. A follower that does not commit fell from 0.09 to about 0.06 cores, while the steps doubled.
+- **Followers get the log in their renewals.** Each listed all members ten times a second, and read every entry. They now read it every 4 s, after [a regression](bugs/follower-without-store.md). A follower that does not commit fell from 0.09 to about 0.06 cores, while the steps doubled.
 - **Idle renewals rest on the log's own check,** once a second. The reply states that age, and the shard subtracts it from its view's 4 s. Two idle aggregators and two shards sent a bucket 2.45 requests a second
-  in their first 25 s, against the 33 that a review of 72c04c1f counted. About 0.5 were for an entry every 10 s, which now thins out with the idle time. An idle leader that loses the store is replaced up to 1.25 s later.
+  in their first 25 s, against the 33 that a review of 72c04c1f counted. The follower's later check adds 0.25. About 0.5 were for an entry every 10 s, which now thins out with the idle time. An idle leader that loses the store is replaced up to 1.25 s later.
 
 Large sums are no slower. Two alternating runs of each, with the median receipt in ms and the leader's cores:
 

@@ -54,17 +54,23 @@ def test_idle_servers_cause_no_request_to_the_store(tmp_path, monkeypatch):
     monkeypatch.setattr(following, "MAX_ENTRY_AGE_SECONDS", 3600)
     monkeypatch.setattr(following, "STORE_CHECK_SECONDS", 3600)
     monkeypatch.setattr("splittune.rpc.leader.SLOW_REPLY_SECONDS", 3600)
-    catch_up, commit, answer_request = LedgerNode.catch_up, LedgerNode._commit, Leadership.answer_request
+    catch_up, confirm, call = LedgerNode.catch_up, LedgerNode.confirm_leadership, LedgerNode.call
+    answer_request = Leadership.answer_request
     requests, paths = [], []
 
     async def record_catch_up(node):
         requests.append("catch_up")
         return await catch_up(node)
 
-    async def record_commit(node, writer, **options):
-        if writer.leader.confirmed_time is not None:
+    async def record_confirmation(node):
+        if node.leader.confirmed_time is not None:
             requests.append("confirmation")
-        return await commit(node, writer, **options)
+        return await confirm(node)
+
+    async def record_call(node, function, *arguments, **keywords):
+        if isinstance(getattr(function, "__self__", None), Leadership):
+            requests.append(function.__name__)
+        return await call(node, function, *arguments, **keywords)
 
     async def record_path(leadership, path, body):
         paths.append(path)
@@ -76,7 +82,8 @@ def test_idle_servers_cause_no_request_to_the_store(tmp_path, monkeypatch):
         async with hold_lease(servers.access, "a", 2):
             await wait_for_condition(lambda: follower._following._entry_time > 0)
             monkeypatch.setattr(LedgerNode, "catch_up", record_catch_up)
-            monkeypatch.setattr(LedgerNode, "_commit", record_commit)
+            monkeypatch.setattr(LedgerNode, "confirm_leadership", record_confirmation)
+            monkeypatch.setattr(LedgerNode, "call", record_call)
             monkeypatch.setattr(Leadership, "answer_request", record_path)
             await wait_for_condition(lambda: paths.count(aggregation.RENEW_AGGREGATOR.path) >= 4)
             await wait_for_condition(lambda: paths.count(aggregation.RENEW_SHARD.path) >= 4)
