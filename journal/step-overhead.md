@@ -22,7 +22,8 @@ One run each, in ms of processor time a step, and **not paired**: the first two 
 | f48a332c | 52 | 16 | 10.1 | 174 | 78 | 31 |
 | f19c4ced | 23 | 9 | about 6 | 16 | 46 | 19 |
 
-**The goal of a third is missed.** f48a332c was slower than the release, since it added child processes, row prediction and shared references. Most of the gain is from
+Alternated, with a round trip of 0.1 s and a load average of 75 to 90, 72c04c1f took 50 and 45 ms, and de6ce360 took 30 and 35.
+**That is two thirds, so the goal of a third is missed.** f48a332c was slower than the release, since it added child processes, row prediction and shared references. Most of the gain is from
 [the passes](narrow-passes.md) and the codec's kernels. The two changes of this entry, in the order A B C C B A:
 
 | | The shard's own process, ms | Over the model's time | Store over the model's time | Switches |
@@ -47,6 +48,8 @@ A batch leaves at once when a request waits for it, or when the phone is sent to
 0.4% of them on average (calculated, not measured). A directory gets no delay. My first version delayed it too, and a shard with a budget of 0 then served references from its memory.
 Another first version marked the phones that a full batch had left as urgent, which would spin for ever on over 64 phones that may not upload.
 
+With 40,000 phones at 644df249, the one shard that I read had 12,426 uploads and 4 failures, and 97.9% of all later-epoch steps found their reference, through two faults.
+
 ## Keeping the core busy
 The computing limit of that run is 417,000 tokens, or 7 steps a shard, from the start of the gradient pass to the receipt. A shard therefore saves at most 7 steps in that time.
 
@@ -54,9 +57,10 @@ The computing limit of that run is 417,000 tokens, or 7 steps a shard, from the 
 | --- | --- | --- | --- |
 | 0.1 s | 6 | 37 | 93% |
 | 0.3 s | 6 | 19.4 | 54% |
+| 0.3 s | **12** | 21.1 | 67% |
 | 0.3 s | 24 | 21.3 | 61% |
 
-These are the middle 60% of one run each. With 6 evenly spaced commits and 7 steps, each step waited for almost a whole interval. A shard now allows 12, which was not measured separately.
+These are the middle 60% of one run each. With 6 evenly spaced commits and 7 steps, each step waited for almost a whole interval. A shard now allows 12, measured later and under a higher load.
 With 24, the aggregator took 15% more time for a step. **85% at 0.3 s is impossible within this limit.** It bounds the tokens between a version and its gradient's commit, on which
 [accuracy depends](staleness.md), so I left it alone.
 
@@ -85,3 +89,5 @@ loop, or about 1 ms, is in the kernel and OpenSSL, which I take as the roofline.
 
 No function's own code has over 3%. A hand-written HTTP server would save perhaps 0.7 ms, or 3% of a step. Paced phones need their own `admit` for every step, and removing it changes the protocol.
 The watermark's 10 synced writes a second take 1 to 2% of a step's time, and are a promise.
+
+When commits are fast, nearly every update gets its own: that shard made 1.47 a step. A saturated shard could hold them back without idling, which I estimate at 2% of a step and did not try.
