@@ -73,6 +73,11 @@ The disk is still shared. A script wrote files beside small durable writes, on e
 
 The kernel writes dirty pages in bursts, so a member now waits for each reference's pages, four at a time. A first trial of 14 s showed no stall, since those bursts begin after 30 s. No slow disk was tested.
 
+## At full size
+
+In a run of 40,000 phones at 644df249, with 1,100 to 1,400 steps a second, the log's process used 0.35 to 0.62 of the cluster's slower cores, and the cache about as much. A member had at most about 7,500 blobs, and a replaced one was
+complete in 10 s. The two members that were never cut off answered 200 in all 528 samples.
+
 ## What stands in the way
 
 - **Small objects cost 2 to 2.6 times the roofline.** A member switches threads 5,300 times a second, for the disk and the GIL, and about half of its time is the kernel's. It holds the GIL for 18% of the time.

@@ -518,6 +518,23 @@ async def test_abandoned_blob_writes_do_not_stop_commits():
 
 
 @on_virtual_clock
+async def test_replica_with_many_abandoned_writes_is_asked_once_the_others_are_no_quorum():
+    async def delay_blob_writes(operation, name):
+        if operation == "put_object" and "blobs/" in name:
+            await asyncio.sleep(60)
+
+    network = Network(3)
+    async with create_log(network.connect()):
+        pass
+    for replica in network.replicas:
+        replica.restart()
+    stores = network.connect()
+    get_links(stores)[0].before_request = delay_blob_writes
+    await asyncio.gather(*(write_blob(stores, b"blob", 0) for _ in range(MAX_STRAGGLER_COUNT)))
+    assert await read_records(stores) == []
+
+
+@on_virtual_clock
 async def test_failed_snapshot_is_deleted_and_not_repeated_at_once():
     async def refuse_manifest(operation, name):
         if operation == "put_object" and name.endswith(".manifest"):

@@ -149,6 +149,7 @@ def test_earlier_release_is_refused_clearly_at_either_end():
             context = create_tls_context(PASSWORD, is_server=False)
             response = await session.get(f"https://{client.address}/v1/status", ssl=context)
             assert (response.status, await response.text()) == (400, RELEASE_MISMATCH_MESSAGE)
+            assert response.headers["Splittune-Member"] == "member"
         old_member = TestServer(web.Application(), host="127.0.0.1")
         await old_member.start_server(ssl=create_tls_context(PASSWORD, is_server=True))
         address = MemberAddress(host="127.0.0.1", port=old_member.port)

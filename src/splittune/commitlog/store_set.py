@@ -121,16 +121,27 @@ class StoreSet:
         Only a majority can suffice. Raises `StoreUnavailableError` once that is impossible.
         """
         members = [member for member in self.members if len(member.stragglers) < MAX_STRAGGLER_COUNT]
-        if not (is_bulk or self.is_majority(members)):
-            # Abandoned writes of blobs must not stop the log.
-            members = self.members
-        tasks = {
-            suppress_exception_log(asyncio.ensure_future(operation(member))): member for member in members
-        }
+        # Abandoned writes of blobs must not stop the log, so the skipped members are its last resort.
+        skipped_members = [] if is_bulk else [member for member in self.members if member not in members]
+        tasks: dict[asyncio.Future[Result], Member] = {}
         results: dict[Member, Result] = {}
         errors: list[StoreUnavailableError] = []
+
+        def start_operations(members: list[Member]) -> None:
+            for member in members:
+                tasks[suppress_exception_log(asyncio.ensure_future(operation(member)))] = member
+
+        def may_suffice() -> bool:
+            return bool(tasks) and len(results) + len(tasks) >= self.majority_count
+
         try:
-            while tasks and len(results) + len(tasks) >= self.majority_count:
+            start_operations(members)
+            while True:
+                if not may_suffice():
+                    start_operations(skipped_members)
+                    skipped_members = []
+                    if not may_suffice():
+                        break
                 await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 for task in [task for task in tasks if task.done()]:
                     member = tasks.pop(task)

@@ -132,10 +132,11 @@ class _Connection(MessageConnection):
         self._end_body()
 
     def refuse_protocol(self) -> None:
-        """Releases up to 0.6.0 report the text of this reply."""
+        """Releases up to 0.6.0 report the text of this reply, if it names the member."""
         if transport := self.transport:
-            self.transport, text = None, RELEASE_MISMATCH_MESSAGE.encode()
-            transport.write(b"HTTP/1.0 400 Bad Request\r\nContent-Length: %d\r\n\r\n%b" % (len(text), text))
+            self.transport, text = None, RELEASE_MISMATCH_MESSAGE
+            headers = f"Splittune-Member: {self._server.member_name}\r\nContent-Length: {len(text)}"
+            transport.write(f"HTTP/1.0 400 Bad Request\r\n{headers}\r\n\r\n{text}".encode())
             transport.close()
 
     def receive_head(self, head: bytes, body_size: int, is_body_complete: bool) -> bool:
