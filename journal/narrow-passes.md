@@ -68,6 +68,19 @@ A one-core shard no longer has children that return their free heap when idle, a
 
 **Wrong guess:** from runs in sequence, that threads cost 20% more than children (60 against 51), and the loop more than threads (49 against 39 and 43). Both were the machine's noise.
 
+## A small real run
+
+`simulate` with distilgpt2, 12 users of 200 messages, 3 epochs and `--link 4g`, on 4 shared cores, in sequence. The first two rows alternated, and so did the last two. The second and third have the same day's other changes too.
+
+| Code | Perplexity, seeds 1 to 4 | Training seconds |
+| --- | --- | --- |
+| 72c04c1f | 37.37, 37.45, 37.50, 37.36 | 88, 80, 77, 83 |
+| With these changes | 37.53, 37.59, 37.70, 37.79 | 54, 50, 48, 49 |
+| The same without the factorization, seeds 3 and 4 | 37.69, 37.73 | 56, 56 |
+| f48a332c, seeds 3 and 4 | 37.89, 37.61 | 69, 59 |
+
+Perplexity is 0.6% above that of 72c04c1f, and higher with every seed. f48a332c already has that difference, so these changes did not cause it. Its cause was not looked for.
+
 ## What gained nothing, or was left
 
 | Option | Result |
