@@ -67,7 +67,10 @@ The two changes were not separated: with only the second, one run took 9.4 ms. T
 would override an operator's policy and turn off ML-KEM on OpenSSL 3.5. So 14 check-ins a second take 7% of a core here, and about twice that on the cluster's.
 
 A phone that got a vacancy could wait 7.5 s in the queue for its first answer. It now gets a hint if any step waits, and keeps its position. With one real shard, 83 training phones and 28 check-ins a second, all 840 were answered within 2 s
-(p99 0.8 s). Training fell from 33,000 to 18,000 tokens a second in that run, but the phones' cores were saturated and most steps became first visits, so it does not measure the burst's cost.
+(p99 0.8 s). So were all 420 at 14 a second (p99 0.5 s).
+
+**Training did not keep 90% of its rate there.** It had 19,000 tokens a second during the slower burst and 18,000 after it, against 42,000 and 38,000 in a run without one. The stand-ins filled the queue's 84 vacancies, and train
+only first visits, of which the shard did about 31 a second. They also shared three saturated cores with the phones, aggregator and store. Those causes were not separated from the check-ins' own 7%.
 
 ## What stands in the way
 
