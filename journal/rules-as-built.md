@@ -215,9 +215,9 @@ The reasons are in [leader-election.md](leader-election.md), [commit-pipeline.md
 
 | Request | Goes to | Its vectors |
 | --- | --- | --- |
-| A shard's submission | Any aggregator. One is in use for each 4 to 32 shards, by the size of a sum, the leader first. With three aggregators or more and over 12 shards, the leader gets none, and for 5 s after an election the shards keep the followers that they knew. | It adds all waiting submissions, stores one sum for each run and stream, and sends the leader the keys, and any sum of up to 64 KiB. |
+| A shard's submission | Any aggregator. One is in use for each 4 to 32 shards, by the size of a sum, the leader first. With three aggregators or more and over 12 shards, the leader is the last choice, and for 5 s after an election the shards keep the followers that they knew. | It adds all waiting submissions, stores one sum for each run and stream, and sends the leader the keys, and any sum of up to 64 KiB. |
 | The next version of a stream | The same one, as a long poll | A follower fetches them from the leader once. A shard that computes in bfloat16 gets 16 bits. |
-| A lease renewal, or an operation of the ledger | The leader, with at most 32 operations in progress from each shard. It applies them in batches of 32, between its other work. | Only those of evaluation candidates |
+| A lease renewal, or an operation of the ledger | The leader, with at most 32 operations in progress from each shard. Slow ones reduce that, and the newest starts first. It applies them in batches of 32, between its other work. | Only those of evaluation candidates |
 
 Slow commits overlap: up to twelve on a shard and six on an aggregator, at least 50 ms apart if their sums are large. An aggregator waits 25 ms between commits for each other one that commits.
 A shard repeats a submission at a second aggregator when the first fails, sends no heartbeat for 0.5 s, or takes four times the mean latency and 1 s, which doubles with each such repeat in succession. It repeats any other request at the

@@ -17,6 +17,7 @@ from splittune.aggregator.combiner import CommitCombiner
 from splittune.aggregator.election import FailureDetector
 from splittune.aggregator.following import RENEWAL_SECONDS, Following
 from splittune.aggregator.leadership import Leadership
+from splittune.commitlog import LogLeader
 from splittune.config.store_url import get_store_directory
 from splittune.errors import (
     ConfigurationError,
@@ -25,10 +26,10 @@ from splittune.errors import (
     NotLeaderError,
     RefusalCode,
     RefusalError,
+    RunNotFoundError,
     StoreUnavailableError,
 )
 from splittune.ledger.client import Ledger
-from splittune.ledger.node import LedgerNode
 from splittune.ledger.ordering import CommandOrder
 from splittune.ledger.records import RunState, Stream
 from splittune.ledger.submissions import RunConstants
@@ -143,21 +144,47 @@ def test_concurrent_calls_get_their_own_results_and_errors_and_a_new_leader(acce
     run_with_servers(access, scenario, 3)
 
 
-def test_concurrent_calls_share_their_waits_for_the_log(access, monkeypatch):
-    call_batch, batch_sizes = LedgerNode.call_batch, []
+def test_batch_commits_once_and_answers_the_calls_beside_a_failed_one(access, monkeypatch):
+    commit, commit_counts = LogLeader.commit, collections.Counter()
 
-    async def record_batch(node, calls):
-        batch_sizes.append(len(calls))
-        return await call_batch(node, calls)
+    async def record_commit(leader):
+        if (task := asyncio.current_task()).get_coro().__name__ == "_answer_batch":
+            commit_counts[task] += 1
+        return await commit(leader)
+
+    def encode_enrolment(run_id, phone_index):
+        arguments = (phone_index.to_bytes(16), False, phone_index)
+        return Ledger.enrol_phone.name, Ledger.enrol_phone.encode_arguments(run_id, arguments)
 
     async def scenario(servers):
-        path, body = aggregation.LEDGER_PATH + "read_status", Ledger.read_status.encode_arguments(RUN_ID, ())
+        await servers.store.call_ledger(Ledger.revoke_phone, bytes(16), True)
         leadership = servers.get_leader().leadership
-        await asyncio.gather(*(leadership.answer_request(path, body) for _ in range(41)))
+        await wait_for_condition(lambda: not leadership._calls._is_scheduled)
+        calls = [encode_enrolment(RUN_ID, index) for index in (1000, 0, 1001)]
+        calls += [encode_enrolment(bytes(16), 1002), ("unknown", b""), (Ledger.enrol_phone.name, b"")]
+        calls += [encode_enrolment(RUN_ID, index) for index in range(2000, 2040)]
+        monkeypatch.setattr(LogLeader, "commit", record_commit)
+        answers = (leadership.answer_request(aggregation.LEDGER_PATH + name, body) for name, body in calls)
+        results = await asyncio.gather(*answers, return_exceptions=True)
+        # The first call starts at once, and the others in batches of 32.
+        assert list(commit_counts.values()) == [1, 1, 1]
+        plans = [
+            type(item)
+            if isinstance(item, Exception)
+            else Ledger.enrol_phone.decode_result(item).planned_token_count
+            for item in results
+        ]
+        assert plans == [
+            1000,
+            RefusalError,
+            1001,
+            RunNotFoundError,
+            FrameError,
+            FrameError,
+            *range(2000, 2040),
+        ]
 
-    monkeypatch.setattr(LedgerNode, "call_batch", record_batch)
     run_with_servers(access, scenario)
-    assert batch_sizes == [1, 32, 8]
 
 
 def test_calls_that_time_out_at_a_stalled_leader_cost_no_connections(access, monkeypatch):

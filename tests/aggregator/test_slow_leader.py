@@ -35,10 +35,10 @@ def list_asked_contacts(monkeypatch, aggregator_lists, error):
     """Return the aggregators that get a shard's requests after these renewals, if all fail with `error`."""
     monkeypatch.setattr(aggregator_client, "RETRY_SECONDS", 0)
     monkeypatch.setattr(aggregator_client, "DEMOTION_SECONDS", 3600)
-    contacts = set()
+    contacts = []
 
     async def refuse_request(contact, *_, **__):
-        contacts.add(contact)
+        contacts.append(contact)
         raise error
 
     async def request_versions():
@@ -55,20 +55,20 @@ def list_asked_contacts(monkeypatch, aggregator_lists, error):
 @pytest.mark.parametrize(
     ("aggregator_lists", "new_leader_seconds", "expected_contacts"),
     [
-        ([CONTACTS], 0, CONTACTS[1:]),
-        ([CONTACTS, CONTACTS[1:2]], 3600, CONTACTS[2:]),
-        ([CONTACTS, CONTACTS[1:2]], 0, CONTACTS[1:2]),
+        ([CONTACTS], 0, (*CONTACTS[1:], CONTACTS[0])),
+        ([CONTACTS, CONTACTS[1:2]], 3600, (*CONTACTS[2:], CONTACTS[1], CONTACTS[2])),
+        ([CONTACTS, CONTACTS[1:2]], 0, CONTACTS[1:2] * 4),
     ],
 )
-def test_large_fleet_uses_the_leader_only_once_it_has_had_time_to_list_followers(
+def test_large_fleet_uses_the_leader_only_after_all_known_followers(
     monkeypatch, aggregator_lists, new_leader_seconds, expected_contacts
 ):
     monkeypatch.setattr(aggregator_client, "NEW_LEADER_SECONDS", new_leader_seconds)
-    assert list_asked_contacts(monkeypatch, aggregator_lists, StoreUnavailableError()) == {*expected_contacts}
+    assert list_asked_contacts(monkeypatch, aggregator_lists, StoreUnavailableError()) == [*expected_contacts]
 
 
 def test_large_fleet_stays_with_a_follower_that_has_yet_to_reach_the_new_leader(monkeypatch):
-    assert list_asked_contacts(monkeypatch, [CONTACTS], NotLeaderError()) == {CONTACTS[1]}
+    assert list_asked_contacts(monkeypatch, [CONTACTS], NotLeaderError()) == [CONTACTS[1]] * 4
 
 
 def test_abandoned_renewals_cost_a_stalled_leader_no_new_connections(tmp_path, monkeypatch):

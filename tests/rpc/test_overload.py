@@ -23,7 +23,7 @@ def run_in_virtual_time(coroutine):
 
 
 async def count_joins():
-    """Return how many of 4,800 phones on 20 shards join within 11 s, at a leader with 500 calls a second.
+    """Return how many of 2,400 phones on 20 shards join within 60 s, at a leader with 100 calls a second.
 
     The leader learns of a cancellation too late to skip the call.
     """
@@ -31,7 +31,7 @@ async def count_joins():
 
     async def call_operation(*_):
         nonlocal idle_time
-        idle_time = max(idle_time, loop.time()) + 1 / 500
+        idle_time = max(idle_time, loop.time()) + 1 / 100
         await asyncio.sleep(idle_time - loop.time())
 
     async def join_run(store):
@@ -43,11 +43,11 @@ async def count_joins():
     stores = [
         StoreClient(SimpleNamespace(call_operation=call_operation, timeout_seconds=5)) for _ in range(20)
     ]
-    await asyncio.wait([asyncio.create_task(join_run(item)) for item in stores * 240], timeout=11)
+    await asyncio.wait([asyncio.create_task(join_run(item)) for item in stores * 120], timeout=60)
     return len(joined)
 
 
 def test_overloaded_leader_works_only_on_calls_that_can_still_succeed(monkeypatch):
-    assert run_in_virtual_time(count_joins()) == 4800
-    monkeypatch.setattr(store_client, "MAX_QUEUED_TIME_FRACTION", 1.0)
-    assert run_in_virtual_time(count_joins()) < 4800
+    assert run_in_virtual_time(count_joins()) == 2400
+    monkeypatch.setattr(store_client, "TARGET_CALL_FRACTION", 1000)
+    assert run_in_virtual_time(count_joins()) < 1200

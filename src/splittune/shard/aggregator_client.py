@@ -20,7 +20,7 @@ MAX_SHARDS_PER_AGGREGATOR = 32
 BYTES_PER_AGGREGATOR = 2**21
 """With small sums, it serves as many as have this much in one sum each. Fewer ones can commit more often."""
 MIN_SPARING_AGGREGATOR_COUNT = 3
-"""With so many, and with more shards than so many are meant for, shards send the leader none of this."""
+"""With so many, and with more shards than so many are meant for, the leader is each shard's last choice."""
 NEW_LEADER_SECONDS = 5.0
 """A new leader lists no follower at first, so a large fleet keeps the known ones for this long."""
 SILENCE_HEDGE_SECONDS = 0.5
@@ -60,12 +60,14 @@ class AggregatorClient:
         contacts = list(membership.aggregators)
         used_count = math.ceil(max(len(membership.shards), 1) / SHARDS_PER_AGGREGATOR)
         if contacts and contacts[0] != self._leader:
+            if self._leader:
+                self._demotion_times.pop(self._leader, None)
             self._leader, self._election_time = contacts[0], time.monotonic()
         self._is_large_fleet = used_count > MIN_SPARING_AGGREGATOR_COUNT
         if self._is_large_fleet and time.monotonic() < self._election_time + NEW_LEADER_SECONDS:
             contacts += [contact for contact in self._demotion_times if contact not in contacts]
-        if self._is_large_fleet and len(contacts) >= MIN_SPARING_AGGREGATOR_COUNT:
-            del contacts[0]
+        spares_leader = self._is_large_fleet and len(contacts) >= MIN_SPARING_AGGREGATOR_COUNT
+        last_choices = [contacts.pop(0)] if spares_leader else []
         if self._max_sum_bytes:
             shard_count = min(BYTES_PER_AGGREGATOR // self._max_sum_bytes, MAX_SHARDS_PER_AGGREGATOR)
             used_count = math.ceil(max(len(membership.shards), 1) / max(shard_count, SHARDS_PER_AGGREGATOR))
@@ -76,7 +78,9 @@ class AggregatorClient:
             )
             first = contacts.pop(first_index)
             contacts = [first, *contacts[rank % len(contacts) :], *contacts[: rank % len(contacts)]]
-        self._demotion_times = {key: self._demotion_times.get(key, -math.inf) for key in contacts}
+        self._demotion_times = {
+            key: self._demotion_times.get(key, -math.inf) for key in contacts + last_choices
+        }
 
     async def commit_submission(self, submission: Submission) -> list[Outcome | None]:
         """Return the first answer of any aggregator. The updates' keys make a second commit a duplicate."""

@@ -18,13 +18,12 @@ from splittune.ledger.client import Ledger
 from splittune.ledger.operations import Operation
 from splittune.protocol import aggregation
 from splittune.rpc.leader import LeaderClient
+from splittune.shard.call_window import CallWindow
 from splittune.shard.refusals import build_retryable_refusal
 
 MAX_PENDING_CALLS = 1024
-MAX_CONCURRENT_CALLS = 32
-"""It bounds the leader's queue, and so the time for which it may work on a call that has timed out."""
-MAX_QUEUED_TIME_FRACTION = 0.7
-"""Of the timeout. Under overload, a call that started later would only time out at the leader."""
+TARGET_CALL_FRACTION = 0.4
+"""Of the timeout. Slower calls reduce the number in progress."""
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -32,7 +31,7 @@ Result = TypeVar("Result")
 
 @dataclass
 class _CallQueue:
-    free_calls: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_CALLS))
+    window: CallWindow = field(default_factory=CallWindow)
     pending_count: int = 0
     executor: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(1, "ledger"))
 
@@ -79,14 +78,12 @@ class StoreClient:
             raise build_retryable_refusal(RefusalCode.OVERLOADED, "too many calls wait for the store")
         self._queue.pending_count += 1
         try:
-            start_time, timeout_seconds = asyncio.get_running_loop().time(), self.leader.timeout_seconds
-            async with asyncio.timeout(MAX_QUEUED_TIME_FRACTION * timeout_seconds):
-                await self._queue.free_calls.acquire()
-            try:
-                async with asyncio.timeout_at(start_time + timeout_seconds):
-                    yield
-            finally:
-                self._queue.free_calls.release()
+            timeout_seconds = self.leader.timeout_seconds
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._queue.window.hold_slot(TARGET_CALL_FRACTION * timeout_seconds),
+            ):
+                yield
         except (StoreUnavailableError, TimeoutError) as error:
             raise build_retryable_refusal(RefusalCode.STORE_UNAVAILABLE) from error
         except LedgerRollbackError as error:
