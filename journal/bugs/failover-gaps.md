@@ -25,7 +25,8 @@ Three zones in network namespaces each had a store member, two aggregators and a
 | The cut-off shard refuses its phones (one phone's record) | 4.1 |
 | Their first receipt elsewhere | 5.1 to 11.4 |
 
-The late ones waited 5 s at their new shard for a reference on the unreachable member. Healing caused no election, and no gap over 0.4 s.
+The late ones waited 5 s at their new shard for a reference on the unreachable member. Since a shard's reads end with its first timeout there,
+three more trials had 4.9 to 6.9 s, and gaps of 3.0 to 3.3 s. Healing caused no election, and no gap over 0.4 s.
 
 A cut-off shard could refuse sooner only by guessing, since for the first 3 s it sees what every other shard sees during an election.
 
