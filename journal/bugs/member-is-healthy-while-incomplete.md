@@ -14,4 +14,5 @@
 - **A fault of the first version,** found by reading it: deletions learnt from a peer were queued, so one could follow `clear_tombstones` and a new write of that name. The queue now skips a name without a tombstone.
 - **A second one,** found by a model as tester: any peer that had once been complete sufficed. So a member that had been cut off vouched for an empty one, and that for it, while 46 of 111 entries were only
   on the stopped third. A reply now has the age of its sender's checkpoint.
+- **A false alarm,** also found by a model as tester: a failed read marked any name as damaged, even a deleted one, which then counted as lost until a restart. A name that the index lacks is now forgotten.
 - **Tests:** `tests/replica/test_repair.py`, and the pause in `test_commands.py`.

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import errno
 import os
 import shutil
 import tempfile
@@ -237,3 +238,11 @@ async def test_backlog_of_a_member_whose_disk_hangs_stays_bounded(first, second,
             assert stalled.repairer.count_missing_objects() <= 12
             await first.member.delete_objects([f"b/blobs/{index}"])
     assert stalled.repairer.count_missing_objects() > 0
+
+
+@with_nodes
+async def test_failed_read_of_an_object_that_does_not_exist_is_no_loss(first, second, faulty):
+    with mock.patch.object(faulty.member.disk.objects, "read_object", side_effect=OSError(errno.EIO, "")):
+        assert await faulty.member.get_object("b/blobs/deleted") is None
+    await asyncio.sleep(3)
+    assert not faulty.member.damaged_names and not faulty.repairer.lost_names

@@ -254,9 +254,12 @@ class Repairer:
         member, has_all_replies = self._member, True
         names = sorted(member.damaged_names)
         if names:
-            # A read error may have been transient.
+            # A read error may have been transient, or for an object that does not exist or is deleted.
+            def is_damaged(name: str) -> bool:
+                return name in member.disk.objects and not member.disk.has_intact_object(name)
+
             member.damaged_names.difference_update(
-                await member.run_in_thread(lambda: list(filter(member.disk.has_intact_object, names)))
+                await member.run_in_thread(lambda: [name for name in names if not is_damaged(name)])
             )
         for peer in sorted(self._comparisons, key=self.peer_errors.__contains__):
             try:
