@@ -10,7 +10,8 @@
   lacks: after a start, the peer needs a checkpoint from after that start. Copies go in batches of 64. The scrub pauses for at most 0.5 s after 100 small files.
 - **Rejected:** a limit on the number of missing objects. At 300 objects a second, one slow fsync exceeds 64, and an idle store could lack 63 for ever.
 - **Cost:** if a member starts while another is down, both running ones answer 503 until that returns, as commits wait for it too.
-- **Limit:** an object whose copy is damaged on the only reachable peer does not count as missing.
+- **Limit:** if the only reachable peer has not yet found that its copy is damaged, a member that lacks the object can answer 200 until its next request after the failed copy, normally 0.2 s.
+  A model as tester showed that this had lasted for ever. A peer with damaged objects no longer suffices.
 - **A fault of the first version,** found by reading it: deletions learnt from a peer were queued, so one could follow `clear_tombstones` and a new write of that name. The queue now skips a name without a tombstone.
 - **A second one,** found by a model as tester: any peer that had once been complete sufficed. So a member that had been cut off vouched for an empty one, and that for it, while 46 of 111 entries were only
   on the stopped third. A reply now has the age of its sender's checkpoint.

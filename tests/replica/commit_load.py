@@ -9,6 +9,7 @@ import threading
 import time
 
 from splittune.commitlog import LogFollower, StoreSet, create_log, read_blob, write_blob
+from splittune.commitlog.format import BLOB_PREFIX
 from splittune.config.store import StoreSettings
 from splittune.config.store_url import REPLICAS_PREFIX, parse_replicas_url
 from splittune.errors import NotLeaderError, StoreUnavailableError
@@ -138,7 +139,7 @@ class CommitLoad(contextlib.ExitStack):
     async def _lead(self, url):
         async with self._open_stores(url, self._timeout_seconds) as stores:
             leader = await _retry_operation(lambda: LogFollower(stores).claim("", 1.0))
-            blob_names = collections.deque(sorted(leader.chain.live_blobs))
+            blob_names = collections.deque(_list_blob_names(leader))
             try:
                 while True:
                     number, added, removed = next(self._record_numbers), [], []
@@ -163,7 +164,7 @@ class CommitLoad(contextlib.ExitStack):
         async with self._open_stores(self._url) as stores:
             leader = await _retry_operation(lambda: LogFollower(stores).claim("", 3600))
             await leader.close()
-            for name in leader.chain.live_blobs:
+            for name in _list_blob_names(leader):
                 assert await read_blob(stores, name) == self._blob
             entries = [records async for _, records in leader.iterate_entries()]
             return collections.Counter(map(int, itertools.chain(*entries)))
@@ -174,3 +175,8 @@ async def _retry_operation(operation):
         with contextlib.suppress(StoreUnavailableError):
             return await operation()
         await asyncio.sleep(0.1)
+
+
+def _list_blob_names(leader):
+    """The live set also has the packs."""
+    return sorted(name for name in leader.chain.live_blobs if name.startswith(BLOB_PREFIX))

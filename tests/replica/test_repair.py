@@ -246,3 +246,18 @@ async def test_failed_read_of_an_object_that_does_not_exist_is_no_loss(first, se
         assert await faulty.member.get_object("b/blobs/deleted") is None
     await asyncio.sleep(3)
     assert not faulty.member.damaged_names and not faulty.repairer.lost_names
+
+
+@with_nodes
+async def test_peer_with_damaged_copies_does_not_suffice(holder, damaged, lagging):
+    holder.is_reachable = damaged.is_reachable = False
+    await asyncio.sleep(1)
+    for node in (holder, damaged):
+        await node.put_objects(["b/blobs/1"])
+    damaged.member.disk.objects.get_path("b/blobs/1").write_bytes(b"damaged")
+    damaged.is_reachable = True
+    await asyncio.sleep(5)
+    assert not lagging.is_complete()
+    holder.is_reachable = True
+    await asyncio.sleep(5)
+    assert lagging.is_complete() and "b/blobs/1" in lagging.member.disk.objects

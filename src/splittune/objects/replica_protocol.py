@@ -77,7 +77,7 @@ class AddedNames(msgspec.Struct, frozen=True):
     """None if the member does not know the request's cursor, as after a restart."""
     cursor: str
     lag_seconds: float
-    """It has every object that was committed this long ago. Infinite after a start or a loss, at first."""
+    """It has every object that was committed this long ago. Infinite if it may have lost any since."""
 
 
 class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):

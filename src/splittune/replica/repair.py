@@ -96,7 +96,9 @@ class Repairer:
         return checkpoint
 
     def measure_lag_seconds(self) -> float:
-        """Return the age of the latest checkpoint, or infinity after a start or a loss without one."""
+        """Return the age of the latest checkpoint, or infinity without one or with damaged objects."""
+        if not self._member.damaged_names <= self.lost_names:
+            return math.inf
         self.find_checkpoint()
         return time.monotonic() - self._complete_time
 
