@@ -72,6 +72,36 @@ A phone that got a vacancy could wait 7.5 s in the queue for its first answer. I
 **Training did not keep 90% of its rate there.** It had 19,000 tokens a second during the slower burst and 18,000 after it, against 42,000 and 38,000 in a run without one. The stand-ins filled the queue's 84 vacancies, and train
 only first visits, of which the shard did about 31 a second. They also shared three saturated cores with the phones, aggregator and store. Those causes were not separated from the check-ins' own 7%.
 
+## Where a deferred check-in's time goes
+
+On the cluster, 833 check-ins a second on 60 saturated one-core shards left training 74% of its rate. That implies about 16 ms for each, and 90% needs 6.
+
+The stand-in was one pinned shard without steps, patched to have a full queue and 59 more shards in its list. A tenth of the phones were new. `perf` divided 300 check-ins at 60 a second by library:
+
+| Part | ms |
+| --- | --- |
+| libcrypto and libssl, nearly all in the P-384 handshake | 3.1 |
+| Python: aiohttp, asyncio and the product, for two requests and the call to the leader | 1.7 |
+| Kernel | 0.5 |
+| libc, uvloop and the rest | 0.6 |
+| Total, of which the idle shard takes 0.25 | 5.9 |
+
+At the cluster's 14 a second, the total was 6.9 to 8.1 ms, of which the idle shard takes about 1. On cores that are 1.5 to 2 times slower, the rest is 9 to 14 ms, and **the handshake alone 4.6 to 6.2 ms**.
+So 90% is out of reach on these machines with the tiny model, unless the operator's TLS policy prefers a cheaper group, or shards have spare cores. The remaining 2 to 7 ms are unexplained: the cluster's profiles sampled only the GIL's holder, which omits the handshake.
+
+**Wrong guesses:** routing over 60 shards is about 1% of a check-in, and so are all its HMACs. A deferral does not scan the queue, 200 check-ins left 44 objects for the garbage collector, and the server already sends no session tickets.
+None of the product's request handlers has over 2% of py-spy's samples.
+
+| Change | Microseconds before | After |
+| --- | --- | --- |
+| A body that arrived with its head gets no timer | 7.4 | 3.6 |
+| A token without retirement proofs needs no retirement signature | 2.7 | 0.1 |
+| Connections are ranked only past the shared limit: one sweep of 200 (1% of the cluster's samples) | 119 | 21 |
+| The same, with 3,000 | 1,635 | 1,619 |
+
+Those are loops with warm caches. **Together they gain nothing measurable for a check-in:** 7.6 and 6.9 ms became 7.4 and 6.9 at 14 a second, and 6.2 and 4.8 became 6.2 and 4.7 at 60.
+Beside 175 training phones, a check-in added 5.4 and 5.7 ms at 60 a second, and 16 ms in one window at 14. Five more such windows showed nothing, since a step without them varied from 20 to 34 ms at load averages near 70.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
@@ -79,4 +109,4 @@ only first visits, of which the shard did about 31 a second. They also shared th
 | Commits over about 0.2 s | Shards are 86% busy at 0.25 s, and 70% at 0.35 s. Only a higher `computing_token_count` helps, at an unmeasured cost in accuracy. |
 | The first wave finishes together, so few reported tokens remain and the limit dips | 59% busy for 20 s with commits of 0.25 s, and 85% with 0.15 s |
 | A huge phone that starts late needs its own time | The last 1% takes 35 s with very uneven phones, and 12 s otherwise. |
-| A check-in's handshake and HTTP | The table above |
+| A check-in's handshake and HTTP | The tables above |

@@ -56,6 +56,13 @@ def test_proofs_from_a_log_with_a_repeated_salt_show_no_lost_rotation():
     assert keyring.is_signing_key_retired(later_keyring.retirement_proofs)
 
 
+def test_token_without_retirement_proofs_needs_no_retirement_signature():
+    keyring = create_keyring()
+    with mock.patch.object(type(keyring.signer), "sign_retirement") as sign_retirement:
+        assert not keyring.is_signing_key_retired([])
+    sign_retirement.assert_not_called()
+
+
 def test_credential_from_another_run_is_refused_and_halts_nothing(tmp_path):
     keyring = create_keyring()
     with open_new_run(build_settings(tmp_path)) as ledger:

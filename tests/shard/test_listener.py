@@ -109,6 +109,20 @@ def test_only_connections_with_a_valid_token_may_stay_idle(tmp_path):
     uvloop.run(check_connections())
 
 
+def test_connections_within_the_shared_limit_are_not_ranked(tmp_path, monkeypatch):
+    monkeypatch.setattr(listener, "MAX_SHARED_CONNECTIONS", 2)
+    monkeypatch.setattr(listener, "select_excess_items", select_items := mock.Mock(return_value=[]))
+
+    async def check_connections():
+        async with Server(tmp_path) as server:
+            for expected_call_count in (0, 0, 1):
+                await send_request(await server.open_client(), "admit", CREDENTIAL)
+                server.close_excess_connections(0)
+                assert select_items.call_count == expected_call_count
+
+    uvloop.run(check_connections())
+
+
 def test_oldest_unauthenticated_connections_are_closed_past_the_limit(tmp_path, monkeypatch):
     monkeypatch.setattr(listener, "MAX_UNAUTHENTICATED_CONNECTIONS", 2)
 

@@ -1,8 +1,10 @@
 import asyncio
 import contextlib
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
+from aiohttp import StreamReader
 
 from splittune.errors import RefusalError
 from splittune.protocol.messages import Message, encode_message
@@ -10,14 +12,17 @@ from splittune.shard.api.request_reader import (
     MAX_ADDRESS_REQUEST_COUNT,
     MAX_PHONE_REQUEST_COUNT,
     RequestReader,
+    read_body,
 )
 from splittune.shard.store_client import MAX_PENDING_CALLS
 
 
-def create_request(remote):
+def create_request(remote, is_complete=True):
     body = encode_message(Message())
-    content = asyncio.StreamReader()
-    content.feed_data(body)
+    content = StreamReader(mock.Mock(), 2**16, loop=asyncio.get_running_loop())
+    if is_complete:
+        content.feed_data(body)
+        content.feed_eof()
     return SimpleNamespace(remote=remote, content=content, content_length=len(body))
 
 
@@ -43,4 +48,16 @@ def test_one_client_cannot_fill_the_queue_of_the_store(is_anonymous, limit):
             pass
 
     assert limit < MAX_PENDING_CALLS
+    asyncio.run(check_requests())
+
+
+def test_only_an_incomplete_body_has_a_timer():
+    async def check_requests():
+        with mock.patch.object(asyncio, "timeout", wraps=asyncio.timeout) as create_timeout:
+            request = create_request("a")
+            assert await read_body(request, request.content_length, 0.01) == encode_message(Message())
+            create_timeout.assert_not_called()
+        with pytest.raises(RefusalError, match="did not arrive in time"):
+            await read_body(create_request("a", is_complete=False), request.content_length, 0.01)
+
     asyncio.run(check_requests())

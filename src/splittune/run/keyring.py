@@ -77,8 +77,10 @@ class Keyring:
         """Return whether `secret` is valid or retired."""
         return _contains(self._list_all_values(SecretKind.ENROLMENT_SECRET), hash_secret(secret))
 
-    def is_signing_key_retired(self, proofs: Iterable[str]) -> bool:
+    def is_signing_key_retired(self, proofs: Sequence[str]) -> bool:
         """Return whether a phone's `proofs` show a rotation that this keyring lacks."""
+        if not proofs:
+            return False
         encoded_proofs = (proof.encode(errors="replace") for proof in proofs)
         is_held = _contains(encoded_proofs, self.signer.sign_retirement().encode())
         return is_held and not self._is_proof_published

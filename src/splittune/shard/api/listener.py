@@ -134,6 +134,15 @@ def close_excess_connections(runner: web.AppRunner, now: float) -> None:
         if index >= MAX_UNAUTHENTICATED_CONNECTIONS or age_seconds >= UNAUTHENTICATED_TIMEOUT_SECONDS:
             connection.abort_transport()
     authenticated = [connection for connection in connections if connection.is_authenticated]
+    if len(authenticated) > MAX_SHARED_CONNECTIONS:
+        _close_excess_shared_connections(authenticated)
+    replied = [connection for connection in authenticated if connection.large_reply_phone_id]
+    for rank, connection in rank_by_client(replied, lambda connection: connection.large_reply_phone_id):
+        if rank >= MAX_LARGE_REPLIES_PER_PHONE:
+            connection.abort_transport()
+
+
+def _close_excess_shared_connections(authenticated: list[_Connection]) -> None:
     shared = [
         connection
         for rank, connection in rank_by_client(authenticated, lambda connection: connection.enrolled_phone_id)
@@ -143,10 +152,6 @@ def close_excess_connections(runner: web.AppRunner, now: float) -> None:
         shared, lambda connection: connection.enrolled_phone_id or connection.remote, MAX_SHARED_CONNECTIONS
     ):
         connection.abort_transport()
-    replied = [connection for connection in authenticated if connection.large_reply_phone_id]
-    for rank, connection in rank_by_client(replied, lambda connection: connection.large_reply_phone_id):
-        if rank >= MAX_LARGE_REPLIES_PER_PHONE:
-            connection.abort_transport()
 
 
 async def enforce_connection_limits(runner: web.AppRunner) -> NoReturn:

@@ -103,7 +103,8 @@ def get_body_size(request: web.Request, payload_bytes: int) -> int:
 
 async def read_body(request: web.Request, byte_count: int, timeout_seconds: float) -> bytes:
     try:
-        async with asyncio.timeout(timeout_seconds):
+        # A small body arrives with its head, and then needs no timer.
+        async with contextlib.nullcontext() if request.content.is_eof() else asyncio.timeout(timeout_seconds):
             return await request.content.readexactly(byte_count)
     except (TimeoutError, OSError, asyncio.IncompleteReadError):
         raise build_retryable_refusal(
