@@ -34,7 +34,7 @@ if TYPE_CHECKING:
     from splittune.run.enrolment_tokens import issue_enrolment_token as issue_enrolment_token
     from splittune.simulation.simulate import simulate as simulate
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"
 
 _MODULE_NAMES = {
     "DownloadResult": "phone.download",
