@@ -135,22 +135,31 @@ def test_phones_that_drop_out_and_train_one_epoch_per_launch_still_finish(build_
 
 COUNT_LOOPBACK_BYTES = """
 import fcntl, json, socket, struct, subprocess, sys, psutil
+from splittune.processes import exit_with_parent
 SIOCSIFFLAGS, IFF_UP = 0x8914, 1
 fcntl.ioctl(socket.socket(), SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
 shard_command, fleet_command = json.loads(sys.argv[1])
-with subprocess.Popen(shard_command, stdout=sys.stderr, close_fds=False) as shard:
+options = {"stdout": sys.stderr, "preexec_fn": exit_with_parent}
+with subprocess.Popen(shard_command, close_fds=False, **options) as shard:
     try:
-        subprocess.run(fleet_command, check=True, stdout=sys.stderr)
+        subprocess.run(fleet_command, check=True, **options)
     finally:
         shard.terminate()
 print(psutil.net_io_counters(pernic=True)["lo"].bytes_sent)
 """
 SHARD_WITH_OUTER_SOCKETS = """
-import functools, json, socket, sys, aiohttp
+import json, socket, sys, uvloop
 from splittune.cli.main import main
 descriptors = json.loads(sys.argv.pop(1))
-create_socket = lambda _: socket.socket(fileno=descriptors.pop())
-aiohttp.TCPConnector = functools.partial(aiohttp.TCPConnector, socket_factory=create_socket)
+create_connection = uvloop.Loop.create_connection
+
+async def create_outer_connection(loop, protocol_factory, host, port, *, ssl):
+    outer_socket = socket.socket(fileno=descriptors.pop())
+    outer_socket.setblocking(False)
+    await loop.sock_connect(outer_socket, (host, port))
+    return await create_connection(loop, protocol_factory, sock=outer_socket, ssl=ssl, server_hostname=host)
+
+uvloop.Loop.create_connection = create_outer_connection
 main()
 """
 
