@@ -10,6 +10,7 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [The commit log under faults on real processes](commit-log-faults.md)
 - [The leader scrubs the log, and packs its entries](commit-log-scrubbing.md)
 - [The stores under the commit log](object-stores.md)
+- [A store member's index, repair and protocol](store-members.md)
 - [The ledger as a state machine whose memory follows the phones](ledger-state-machine.md)
 - [One deployment, many runs](many-runs.md)
 - [One shard serves many runs](shard-many-runs.md)
@@ -21,6 +22,9 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [Aggregators elect the ledger's leader](leader-election.md)
 - [Overlapping group commits](commit-pipeline.md)
 - [The commit path](commit-path.md)
+- [Requests to aggregators share lasting connections](multiplexed-requests.md)
+- [From a submission to its receipt](receipt-latency.md)
+- [What the log and the ledger cost the leader and the store](ledger-cost.md)
 - [Two streams in the ledger](two-stream-ledger.md)
 - [Importing the SQL ledgers](store-import.md)
 - [The rules as built: the log, the servers, training and privacy](rules-as-built.md)
@@ -34,6 +38,7 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [One phone in many runs, without a lock](phone-many-runs.md)
 - [The phone's model without torch](phone-model.md)
 - [A phone's processor time](phone-speed.md)
+- [What a small step costs a phone](phone-step-cost.md)
 - [An independent check of many runs, the runtime and row prediction on a phone](phone-client-check.md)
 - [A third check of the phone: windows between two statements](phone-window-check.md)
 - [Phone updates without replay](phone-updates.md)
@@ -93,6 +98,7 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [The codec on NumPy](codec-on-numpy.md)
 - [Kernels compiled ahead of time](kernel-library.md)
 - [The CPU time of the calibrated codec](codec-speed.md)
+- [The codec's small loops become kernels](codec-kernels.md)
 - [Speed of the whole system](system-speed.md)
 - [A small run's processor time, and the first start](small-run.md)
 - [Where the time goes](where-the-time-goes.md)
@@ -103,6 +109,8 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [Sampling the head's second product](head-sampling.md)
 - [Dividing a pass among processes](pass-processes.md)
 - [Packed passes, and processes for passes and coders](packed-passes.md)
+- [The model's share of a step, and a shard with one core](narrow-passes.md)
+- [What a step costs a shard besides the model and the codec](step-overhead.md)
 - [Bounding oneDNN's kernel cache](kernel-cache.md)
 - [Memory of a simulation's processes](process-memory.md)
 
@@ -118,6 +126,8 @@ Each file records one design decision, with the options that lost. [bugs/](bugs/
 - [Three zones at the nightly peak](three-zones.md)
 - [A burst of check-ins](check-ins.md)
 - [One stalled commit stopped 84 shards for good](connection-storm.md)
+- [Keeping a large fleet's shards busy](fleet-scheduling.md)
+- [40,000 phones at twice the speed](fleet-at-twice-the-speed.md)
 
 ## Privacy
 

@@ -353,7 +353,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 - [A restored backup published a private round again, with other noise](private-round-has-two-noises.md)
 - [Two releases shared their protocol numbers](protocol-numbers-not-raised.md)
 - [After `recover`, a phone could not withdraw](recovery-forgets-retired-secret.md)
-- [A leader that lacks one run's model resigns to a follower that no shard reaches](resignation-loop.md)
+- [A leader that lacks one run's model resigned to a follower that no shard reaches](resignation-loop.md)
 - [After a restore, later messages with long string IDs were never trained](restore-skips-long-ids.md)
 - [A store's entries after its closing or its halt blocked a copy](return-to-a-former-store.md)
 - [A revoked evaluating user returned to a fleet as a new phone](returning-evaluator-loses-revocation.md)
@@ -370,3 +370,26 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 - [A leader that committed no rounds kept its role, and one that worked lost it](useless-leader-keeps-its-role.md)
 - [`verify` blamed healthy runs, and missed lost objects](verify-during-changes.md)
 - [Watermarks and remembered halts stopped runs that had lost nothing](watermark-halts-intact-store.md)
+
+## Between 0.6.0 and 0.7.0
+
+- [The test of the reported bytes hung after the aggregators' transport changed](byte-count-test-hangs.md)
+- [Checks that the changes for 0.7.0 loosened or broke](checks-broken-by-new-protocols.md)
+- [Garbage collection waited for a paused member, but not for a slow upload](collection-waits-for-the-slowest.md)
+- [Bursts of connections stopped a shard](connection-bursts.md)
+- [A deposed leader kept its former state in memory](deposed-leader-keeps-its-state.md)
+- [A download on a daemon thread kept the app from exiting](download-thread-delayed-exit.md)
+- [Slow evaluating phones never reported, and shards read all reports every 5 s](evaluation-under-load.md)
+- [Failovers that were late, or did not happen](failover-gaps.md)
+- [A follower without the store stayed healthy and in use](follower-without-store.md)
+- [The last phone returned long after all others](hint-outlasts-the-run.md)
+- [The scrubber and the sweep kept reading an idle bucket](idle-bucket-reads.md)
+- [The scrubber was slow to report many losses at once](many-losses-noticed-slowly.md)
+- [A member called itself healthy while it lacked entries, and repaired slowly](member-is-healthy-while-incomplete.md)
+- [Store members stalled on their own listings](member-stalls-on-its-listings.md)
+- [A client of 0.6.0 blamed its URL for the members' new protocol](old-client-blames-the-url.md)
+- [A restore failed because a slower member was not asked](quorum-skips-a-needed-member.md)
+- [After an election, shards sent their phones to the lost zone](rebalancing-to-a-lost-zone.md)
+- [A moved phone waited a second time for a store that was cut off](reference-read-waits-twice.md)
+- [Each silent shard address cost a new phone 3 s](silent-shard-addresses.md)
+- [An app's first call exceeds a `max_bytes` of a few kilobytes](small-byte-limit-is-exceeded.md)

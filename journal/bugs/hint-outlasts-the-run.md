@@ -1,4 +1,4 @@
-# The last phone returned long after all others (K42)
+# The last phone returned long after all others
 
 **Found by** a model in a run of [object-stores.md](../object-stores.md): on an overloaded machine, the last phone returned after 22 minutes, and the run waited for it.
 
