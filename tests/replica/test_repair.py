@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import errno
+import itertools
 import os
 import shutil
 import tempfile
@@ -195,6 +196,55 @@ async def test_running_member_that_loses_a_file_is_incomplete_until_it_has_a_cop
     while faulty.list_stored_names() != first.list_stored_names():
         assert not faulty.is_complete()
         await asyncio.sleep(0.5)
+
+
+async def restart_with_slow_scan(node):
+    """Return while the scan pauses for 49 s after its first step."""
+    scrub.time.thread_time = itertools.count().__next__
+    node.start()
+    await asyncio.sleep(1.5)
+    assert node.is_complete()
+
+
+@with_nodes
+async def test_scrub_that_finds_files_missing_ends_the_pause_of_the_scan(first, second, faulty):
+    await restart_with_slow_scan(faulty)
+    shutil.rmtree(faulty.directory)
+    first.round_trip_seconds = second.round_trip_seconds = 0.5
+    await asyncio.sleep(1.1)
+    assert not faulty.is_complete() and faulty.member.disk.objects.list_names("") == []
+    first.round_trip_seconds = second.round_trip_seconds = 0.002
+    await asyncio.sleep(5)
+    assert faulty.is_complete() and faulty.list_stored_names() == first.list_stored_names()
+
+
+@with_nodes
+async def test_read_that_finds_a_file_missing_removes_its_name_from_the_index(first, second, faulty):
+    await restart_with_slow_scan(faulty)
+    faulty.member.disk.objects.get_path(name := EARLIER_NAMES[0]).unlink()
+    assert await faulty.member.get_object(name) is None
+    await asyncio.sleep(0.001)
+    assert name not in faulty.member.disk.objects and not faulty.is_complete()
+
+
+@with_nodes
+async def test_read_that_races_a_deletion_or_a_write_reports_no_loss(first, second, reader):
+    await restart_with_slow_scan(reader)
+    objects, deleted_name, written_name = reader.member.disk.objects, EARLIER_NAMES[0], "b/blobs/1"
+
+    # Without a tombstone, as after `clear_tombstones`, the deletion is between its unlink and its indexing.
+    objects._begin_change([deleted_name])
+    objects.get_path(deleted_name).unlink()
+    assert await reader.member.get_object(deleted_name) is None
+
+    def read_before_write(name):
+        objects.write_object(name, seal_object(name, b""))
+
+    with mock.patch.object(reader.member.disk, "read_intact_object", read_before_write):
+        assert await reader.member.get_object(written_name) is None
+    assert reader.member.missing_names == {deleted_name, written_name}
+    await asyncio.sleep(0.001)
+    assert not reader.member.missing_names and written_name in objects and reader.is_complete()
 
 
 @with_nodes

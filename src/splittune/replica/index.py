@@ -92,18 +92,24 @@ class IndexedDirectory(ObjectDirectory):
             last_name = names[-1] if len(names) == SCAN_NAME_COUNT else _AFTER_ALL_NAMES
             with self._lock:
                 indexed_names = set(self._names.irange(start_after, last_name, (False, True)))
-                suspect_names = indexed_names.symmetric_difference(names) - self._changing_names.keys()
-                self._suspect_names = set(suspect_names)
             # The directory may have been read long before the index.
-            present_names = {name for name in suspect_names if self.get_path(name).is_file()}
-            with self._lock:
-                found_names = sorted((self._suspect_names & present_names) - indexed_names)
-                lost_names = sorted((self._suspect_names & indexed_names) - present_names)
-                self._add_names(found_names)
-                self._names.difference_update(lost_names)
-            yield found_names, lost_names
+            yield self.reconcile_names(indexed_names.symmetric_difference(names))
             start_after = last_name
         self._load_error = None
+
+    def reconcile_names(self, names: set[str]) -> tuple[list[str], list[str]]:
+        """Correct the index for `names`, and return those added and removed. Calls must not overlap."""
+        with self._lock:
+            suspect_names = names - self._changing_names.keys()
+            indexed_names = {name for name in suspect_names if name in self._names}
+            self._suspect_names = set(suspect_names)
+        present_names = {name for name in suspect_names if self.get_path(name).is_file()}
+        with self._lock:
+            found_names = sorted((self._suspect_names & present_names) - indexed_names)
+            lost_names = sorted((self._suspect_names & indexed_names) - present_names)
+            self._add_names(found_names)
+            self._names.difference_update(lost_names)
+        return found_names, lost_names
 
     def _add_names(self, names: Iterable[str]) -> None:
         """A name that is written again is reported again, since a peer may have found it damaged."""

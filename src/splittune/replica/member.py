@@ -62,6 +62,9 @@ class Member:
         self.tombstones: OrderedDict[str, None] = OrderedDict()
         self.pending_names = Counter[str]()
         """Objects that have arrived and await the disk, so that the repair need not copy them."""
+        self.missing_names: set[str] = set()
+        """Indexed names whose file a read did not find. The scan checks them, since a change may race it."""
+        self.has_missing_names = asyncio.Event()
         self._tails: dict[str, _LogTail] = {}
         self._executor = ThreadPoolExecutor(THREAD_COUNT, "disk")
 
@@ -82,12 +85,15 @@ class Member:
 
     async def get_object(self, name: str) -> bytes | None:
         try:
-            return await self.run_in_thread(self.disk.read_intact_object, name)
+            sealed = await self.run_in_thread(self.disk.read_intact_object, name)
         except OSError as error:
             if not is_damage(error):
                 raise
             self.mark_damaged([name])
             return None
+        if sealed is None:
+            self._record_missing_names([name])
+        return sealed
 
     async def get_objects(self, names: Sequence[str], *, bypasses_cache: bool = False) -> dict[str, bytes]:
         """Return at least the first of `names`, with b"" for each that has no intact copy."""
@@ -95,6 +101,7 @@ class Member:
             lambda: self.disk.read_objects(names, MAX_BATCH_BYTES, bypasses_cache=bypasses_cache)
         )
         self.mark_damaged([name for name, sealed in objects.items() if sealed is None])
+        self._record_missing_names([name for name, sealed in objects.items() if sealed == b""])
         return {name: sealed or b"" for name, sealed in objects.items()}
 
     async def list_page(self, prefix: str, start_after: str) -> NamePage:
@@ -152,6 +159,12 @@ class Member:
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
+
+    def _record_missing_names(self, names: Sequence[str]) -> None:
+        for name in names:
+            if name in self.disk.objects and name not in self.tombstones:
+                self.missing_names.add(name)
+                self.has_missing_names.set()
 
     def _read_names(self, prefix: str, start_after: str) -> list[str]:
         return self.disk.objects.list_names(prefix, start_after, PAGE_NAME_COUNT)

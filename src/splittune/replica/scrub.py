@@ -22,13 +22,16 @@ class Scrubber:
         self._member = member
         self._repairer = repairer
         self.scrub_count = 0
+        self._unpaused_scan_count = 0
+        """Passes of the scan, including the current one, that run without a pause."""
 
     async def scan_forever(self) -> None:
         """Compare the index with the directories."""
         while True:
-            await asyncio.sleep(PASS_INTERVAL_SECONDS)
             with contextlib.suppress(OSError):
+                await self._pause_scan(PASS_INTERVAL_SECONDS)
                 await self._scan_files()
+            self._unpaused_scan_count = max(self._unpaused_scan_count - 1, 0)
 
     async def scrub_forever(self) -> None:
         """Verify the checksums."""
@@ -45,10 +48,28 @@ class Scrubber:
             if changes is None:
                 return
             found_names, lost_names = changes
-            if any(name not in member.tombstones for name in lost_names):
-                self._repairer.restart_comparisons()
-            if not (found_names or lost_names):
-                await asyncio.sleep(IDLE_RATIO * cpu_seconds)
+            self._report_loss(lost_names)
+            await self._pause_scan(0 if found_names or lost_names else IDLE_RATIO * cpu_seconds)
+
+    async def _pause_scan(self, seconds: float) -> None:
+        """Wait for `seconds`, or until a read finds no file for an indexed name, and check such names."""
+        member = self._member
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(0 if self._unpaused_scan_count else seconds):
+                await member.has_missing_names.wait()
+        member.has_missing_names.clear()
+        names, member.missing_names = member.missing_names, set()
+        if names:
+            _, lost_names = await member.run_in_thread(member.disk.objects.reconcile_names, names)
+            if self._report_loss(lost_names):
+                # The current pass may have read its directories before the loss.
+                self._unpaused_scan_count = 2
+
+    def _report_loss(self, removed_names: list[str]) -> bool:
+        """Return whether any of `removed_names` has no tombstone, and then restart the comparisons."""
+        if has_loss := any(name not in self._member.tombstones for name in removed_names):
+            self._repairer.restart_comparisons()
+        return has_loss
 
     async def _scrub_objects(self) -> None:
         member, start_after = self._member, ""
