@@ -5,14 +5,16 @@ import functools
 import http.server
 import json
 import shutil
+import socket
 import string
 import threading
 
 import pytest
 
 import splittune
-from splittune.errors import ShardUnreachableError
+from splittune.errors import ByteLimitError, ShardUnreachableError
 from splittune.phone import deployment_client
+from splittune.phone.client import transport
 from splittune.phone.client.transport import Link
 from splittune.phone.deployment_client import update_authorities
 from splittune.protocol.shard_url import parse_shard_url
@@ -145,3 +147,32 @@ def test_restored_phone_repeats_no_message_in_an_announced_deployment(tmp_path):
         with serve_file(new.run.enrolment_path) as url:
             old.ledger.announce_next_run(url)
             assert phone.run_app(MESSAGES) == get_texts(MESSAGES[2])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a reply that exceeds max_bytes arrives, although it is not read",
+)
+def test_unread_replies_of_a_first_call_stay_within_max_bytes(phone, monkeypatch):
+    """The phone sees a reply before it refuses it, so those bytes are in its socket whatever the timing."""
+    byte_counts, claim_bytes = [], Link.claim_bytes
+    receive = transport._MeteredSocket.recv
+
+    def record_claim(link, byte_count):
+        claim_bytes(link, byte_count)
+        byte_counts.append(byte_count)
+
+    def record_unread_bytes(metered, *arguments):
+        try:
+            return receive(metered, *arguments)
+        except ByteLimitError:
+            byte_counts.append(len(socket.socket.recv(metered, 2**16, socket.MSG_PEEK)))
+            raise
+
+    monkeypatch.setattr(Link, "claim_bytes", record_claim)
+    monkeypatch.setattr(transport._MeteredSocket, "recv", record_unread_bytes)
+    for max_bytes in range(500, 5500, 500):
+        byte_counts.clear()
+        phone.run_app([FIRST], max_bytes=max_bytes)
+        assert sum(byte_counts) <= max_bytes
