@@ -137,3 +137,11 @@ def test_directory_leaves_a_reserve_to_the_log_and_returns_space_when_that_shrin
     usage.free = MAX_RESERVE_BYTES // 4
     asyncio.run(cache.list_page("a/"))
     assert not list(tmp_path.iterdir())
+
+
+def test_directory_starts_no_write_of_a_batch_whose_objects_were_cleared(tmp_path, monkeypatch):
+    cache, changes = DirectoryCache(tmp_path), CacheChanges([], [], {"a/1": b"1", "a/2": b"2"})
+    write_file = cache._write_file
+    monkeypatch.setattr(cache, "_write_file", lambda *item: changes.objects.clear() or write_file(*item))
+    assert asyncio.run(cache.apply_changes(changes)) == [True, False]
+    assert [path.name for path in tmp_path.glob("a/*")] == ["1"]

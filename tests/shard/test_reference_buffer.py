@@ -321,3 +321,36 @@ def test_store_that_refuses_gets_one_call_in_each_backoff(monkeypatch):
         assert store.read_count == 2
 
     asyncio.run(overload_store())
+
+
+def test_timed_out_batch_starts_no_upload_after_a_confirmed_deletion(monkeypatch):
+    class StallingCache(MemoryCache):
+        def __init__(self):
+            super().__init__()
+            self.is_stalled, self.may_resume, self.calls = asyncio.Event(), asyncio.Event(), []
+
+        async def put_object(self, name, content):
+            if not self.is_stalled.is_set():
+                for constant_name in ("CALL_TIMEOUT_SECONDS", "FAILING_TIMEOUT_SECONDS"):
+                    monkeypatch.setattr(reference_client, constant_name, 600)
+                self.is_stalled.set()
+                await self.may_resume.wait()
+            return await super().put_object(name, content)
+
+        async def apply_changes(self, changes):
+            self.calls.append(asyncio.current_task())
+            return await super().apply_changes(changes)
+
+    async def delete_during_upload():
+        buffer = open_buffer(store := StallingCache())
+        monkeypatch.setattr(reference_client, "CALL_TIMEOUT_SECONDS", 0.01)
+        for batch_id in (b"a", b"b"):
+            await store_version(buffer, 1, batch_id)
+        await store.is_stalled.wait()
+        await buffer.flush_phone(PHONE_ID)
+        assert await buffer.erase_batches(PHONE_ID, RUN_ID, [b"b"])
+        store.may_resume.set()
+        await asyncio.gather(*store.calls)
+        assert list(store.objects) == [build_reference_name(b"log", ReferenceOwner(PHONE_ID, RUN_ID, b"a"))]
+
+    asyncio.run(delete_during_upload())

@@ -23,6 +23,7 @@ class CacheChanges(msgspec.Struct, frozen=True):
     """As for `delete_prefix`."""
     deleted_names: list[str]
     objects: dict[str, bytes]
+    """The caller clears it after a timeout, which cancels the writes that have not started."""
 
     @property
     def byte_count(self) -> int:
@@ -82,7 +83,10 @@ async def apply_changes_separately(store: CacheStore, changes: CacheChanges) -> 
             for task in tasks:
                 task.cancel()
 
+    async def put_unless_cancelled(name: str) -> bool:
+        return name in changes.objects and await store.put_object(name, changes.objects[name])
+
     await run_calls(functools.partial(delete_prefix, store, prefix) for prefix in changes.deleted_prefixes)
     if changes.deleted_names:
         await store.delete_objects(changes.deleted_names)
-    return await run_calls(functools.partial(store.put_object, *item) for item in changes.objects.items())
+    return await run_calls(functools.partial(put_unless_cancelled, name) for name in changes.objects)

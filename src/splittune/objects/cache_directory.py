@@ -86,7 +86,8 @@ class DirectoryCache:
             names = self._objects.iterate_names(prefix[: prefix.rfind("/") + 1], "")
             self._delete_files([name for name in names if name.startswith(prefix)])
         self._delete_files(changes.deleted_names)
-        return list(itertools.starmap(self._write_file, changes.objects.items()))
+        objects = changes.objects.copy()
+        return [name in changes.objects and self._write_file(name, objects[name]) for name in objects]
 
     def _write_file(self, name: str, content: bytes) -> bool:
         path = str(self._objects.get_path(name))

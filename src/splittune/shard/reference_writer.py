@@ -209,6 +209,8 @@ class ReferenceWriter:
         part = CacheChanges(batch.deleted_prefixes, batch.deleted_names, objects)
         outcomes = await client.call_store(lambda store: store.apply_changes(part), part.byte_count)
         if outcomes is None:
+            # The call may still be running, and its queued writes could follow a later batch's deletions.
+            part.objects.clear()
             self.counters["reference_failed_writes_total"] += self._are_all_failing() * len(uploads)
             return False
         for (name, item), is_stored in zip(uploads.items(), outcomes, strict=True):
