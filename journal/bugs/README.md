@@ -392,4 +392,6 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 - [After an election, shards sent their phones to the lost zone](rebalancing-to-a-lost-zone.md)
 - [A moved phone waited a second time for a store that was cut off](reference-read-waits-twice.md)
 - [Each silent shard address cost a new phone 3 s](silent-shard-addresses.md)
-- [An app's first call exceeds a `max_bytes` of a few kilobytes](small-byte-limit-is-exceeded.md)
+- [A timed-out batch of references kept uploading after a deletion](timed-out-batch-uploads-after-a-deletion.md)
+- [A first call with a very small `max_bytes` moves more (open)](unread-reply-exceeds-max-bytes.md)
+- [A running member stayed healthy after it had lost its files](wiped-member-stays-healthy.md)
