@@ -1,5 +1,7 @@
 # Three zones at the nightly peak
 
+[fleet-at-twice-the-speed.md](fleet-at-twice-the-speed.md) has later runs.
+
 ## The question for a cluster
 
 Do 10,000 training phones, of 1,000,000 enrolled, keep their guarantees and their rate while 50,000 phones check in within a minute, and while the leader's zone is
