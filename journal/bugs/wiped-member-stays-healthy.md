@@ -9,3 +9,5 @@
   the name without restarting the comparisons.
 - **Limit:** a single lost file that nothing reads is still found only when the scan or the scrub reaches it.
 - **Tests:** `test_scrub_that_finds_files_missing_*`, `test_read_that_finds_a_file_missing_*` and `test_read_that_races_*` in `tests/replica/test_repair.py`.
+
+The fix broke 54 tests in `tests/commitlog`, which had not been run with it: their simulated disk could not say whether it has a name. It now can.

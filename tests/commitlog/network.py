@@ -61,6 +61,9 @@ class Disk:
         self.is_full = False
         self.objects = self
 
+    def __contains__(self, name):
+        return name in self.files
+
     def write_object(self, name, sealed):
         if self.is_full:
             raise OSError(errno.ENOSPC, "full")
