@@ -374,6 +374,7 @@ K rows are bugs of the product, and T rows are bugs of its tests.
 ## Between 0.6.0 and 0.7.0
 
 - [The test of the reported bytes hung after the aggregators' transport changed](byte-count-test-hangs.md)
+- [`verify` passed a run that refused every update](verify-ignores-a-recorded-loss.md)
 - [Checks that the changes for 0.7.0 loosened or broke](checks-broken-by-new-protocols.md)
 - [Garbage collection waited for a paused member, but not for a slow upload](collection-waits-for-the-slowest.md)
 - [Bursts of connections stopped a shard](connection-bursts.md)

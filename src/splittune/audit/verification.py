@@ -74,6 +74,14 @@ def _check_objects(ledger: LedgerReader, findings: Findings) -> None:
             findings.add_violation(Check.OBJECTS_INTACT, str(errors[name]))
         elif name in errors:
             raise errors[name]
+    if Check.OBJECTS_INTACT not in findings.violation_counts and (
+        lost_count := ledger.read_status().lost_object_count
+    ):
+        findings.add_violation(
+            Check.OBJECTS_INTACT,
+            f"the ledger records {lost_count} objects as missing or damaged, so the run takes no update; "
+            "see `admin restore`",
+        )
 
 
 def _check_promises(
